@@ -7,6 +7,7 @@ use reprise_plan::{
     Catalog, Failure, FailureKind, FaultChoice, IgnoredSymptom, Plan, Reporting, Seed, Violation,
 };
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
@@ -82,8 +83,31 @@ impl Profile {
 
     /// Its `[report]` table, into which `--properties` and `--ignore` are written.
     pub fn reporting(profile: &Option<Profile>) -> Reporting {
+        Profile::report_table(profile).try_into().unwrap_or_default()
+    }
+
+    pub(crate) fn report_table(profile: &Option<Profile>) -> toml::Table {
         let table = Profile::text(profile).and_then(|text| text.parse::<toml::Table>().ok());
         table.and_then(|mut it| it.remove("report")?.try_into().ok()).unwrap_or_default()
+    }
+
+    /// Replaces a list in its `[report]` table. A malformed profile is left for the build to refuse.
+    pub fn with_report_list(
+        profile: Option<Profile>,
+        list: &str,
+        items: &[impl Serialize],
+    ) -> Profile {
+        let mut profile =
+            profile.unwrap_or(Profile { name: "reference".into(), toml: String::new() });
+        if let Ok(mut table) = profile.toml.parse::<toml::Table>()
+            && let Some(report) =
+                table.entry("report").or_insert(toml::Table::new().into()).as_table_mut()
+            && report.clone().try_into::<Reporting>().is_ok()
+        {
+            report.insert(list.into(), toml::Value::try_from(items).expect("they are plain data"));
+            profile.toml = table.to_string();
+        }
+        profile
     }
 }
 
@@ -133,6 +157,12 @@ pub struct Goal {
     /// The symptoms that the user's own profile ignores, to the same effect.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignored_by_profile: Vec<IgnoredSymptom>,
+    /// The `[report]` table of the build's reference profile.
+    #[serde(default)]
+    pub reference_report: Reporting,
+    /// The lists of that table which the user's own profile replaces.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub own_report_lists: BTreeSet<String>,
     /// The build from before a change, if only what that change brought is to count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<BuildId>,
@@ -172,6 +202,8 @@ impl Goal {
             ignore: Vec::new(),
             declared: Vec::new(),
             ignored_by_profile: Vec::new(),
+            reference_report: Reporting::default(),
+            own_report_lists: BTreeSet::new(),
             base: None,
             first: false,
             shrink: true,
@@ -206,18 +238,15 @@ impl Goal {
         ignored.any(|it| self.base.is_some() || self.declaration(&it.id).is_some())
     }
 
-    pub(crate) fn profile_ignores(
-        &self,
-        FailureType { property, symptom, .. }: &FailureType,
-    ) -> bool {
-        self.ignored_by_profile.iter().any(|it| it.property == *property && it.symptom == *symptom)
+    /// Whether its profile leaves out this symptom, whichever bug causes it.
+    pub fn profile_ignores(&self, FailureType { property, symptom, .. }: &FailureType) -> bool {
+        self.ignored_symptoms().iter().any(|it| it.property == *property && it.symptom == *symptom)
     }
 
     /// Whether a failure is one that the campaign was asked to report, as a run would judge it.
     pub fn selects(&self, failure: &Failure) -> bool {
         let violation = Violation::new(&failure.property, &failure.symptom, "");
-        failure.kind != FailureKind::Violation
-            || Profile::reporting(&self.profile).selects(&violation)
+        failure.kind != FailureKind::Violation || self.reporting().selects(&violation)
     }
 
     /// Whether failures of this type end a search for the first bug.

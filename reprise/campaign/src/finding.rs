@@ -4,7 +4,7 @@
 use crate::{CampaignId, Profile};
 use reprise_driver::runner::{BuildId, RunHash};
 use reprise_driver::triage::{
-    Attribution, BugOrigin, FailureType, FindingId, KnownBug, ShrunkFailure, Variations,
+    Attribution, FailureType, FindingId, KnownBug, ShrunkFailure, Variations,
 };
 use reprise_plan::{Failure, Plan, Seed, Span};
 use serde::{Deserialize, Serialize};
@@ -63,16 +63,6 @@ impl Finding {
             Some(_) => crate::ignoring::marked(&self.failure_type),
             None => self.failure_type.clone(),
         }
-    }
-
-    /// Whether the campaign's base has been shown to have its bug.
-    pub fn is_inherited(&self) -> bool {
-        self.attribution.is_some_and(|it| it.origin == BugOrigin::Inherited)
-    }
-
-    /// Whether it keeps its campaign from passing.
-    pub fn counts(&self) -> bool {
-        !self.ignored && !self.is_inherited()
     }
 
     /// Its plan, and what is known of that.

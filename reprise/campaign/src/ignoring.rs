@@ -5,9 +5,9 @@
 //! it is a failure like any other, and its finding has the plain symptom again.
 
 use crate::guided::failure_id;
-use crate::{Batch, Goal, Totals};
+use crate::{Batch, Finding, Goal, Recheck, Totals};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
-use reprise_driver::triage::{FailureType, KnownBug, Likeness, Witness};
+use reprise_driver::triage::{FailureType, FindingId, KnownBug, Likeness, Witness};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
 use std::collections::BTreeSet;
 
@@ -72,6 +72,53 @@ impl Goal {
         Ok(batch)
     }
 
+    /// Whether a plan's failure with this symptom is put down to one of the `chosen` ignored findings.
+    pub fn is_put_down_to(
+        &self,
+        chosen: impl Fn(&FindingId) -> bool,
+        (runner, catalog): (&mut Runner, &Catalog),
+        (plan, failure_type): (&Plan, &FailureType),
+    ) -> Result<bool, RunError> {
+        let mut goal = self.clone();
+        goal.ignore.retain(|it| chosen(&it.id));
+        let examined =
+            goal.examine(runner, catalog, plan, |it| it == failure_type, &mut Totals::default())?;
+        Ok(!examined.left_out.is_empty())
+    }
+
+    /// Sets a recheck's failures apart if it has found a bug that no examination can tell from an ignored
+    /// one, but that a base once did. Only a later declaration, or its own name, excuses that bug.
+    pub(crate) fn keep_apart(
+        &self,
+        runner: &mut Runner,
+        catalog: &Catalog,
+        finding: &Finding,
+        mut recheck: Recheck,
+    ) -> Result<Recheck, RunError> {
+        let others = finding.told_apart_from();
+        let Some(failure_type) = recheck.reproduced_as.clone() else { return Ok(recheck) };
+        if others.is_empty()
+            || !self.ignores(&failure_type)
+            || self.profile_ignores(&failure_type)
+            || self.ignore.iter().any(|it| it.id == finding.id)
+        {
+            return Ok(recheck);
+        }
+        let mut remaining = recheck.remaining.iter_mut();
+        if let Some(own) = remaining.find(|it| FailureType::of(&it.failure) == failure_type)
+            && !self.is_put_down_to(
+                |id| !others.contains(id),
+                (runner, catalog),
+                (&own.plan, &failure_type),
+            )?
+        {
+            own.failure.evidence.insert(0, Finding::unlike_on_base(&others));
+            own.failure.symptom += MARK;
+            recheck.reproduced_as = Some(marked(&failure_type));
+        }
+        Ok(recheck)
+    }
+
     /// Examines a plan for each ignored finding's symptom that it `may_show`. The cost, and the
     /// count of the failures that are left out, go in `totals`.
     pub(crate) fn examine(
@@ -84,7 +131,9 @@ impl Goal {
     ) -> Result<Examined, RunError> {
         let failure_types = BTreeSet::from_iter(self.ignore.iter().map(|it| &it.failure_type));
         let mut examined = Examined::default();
-        for failure_type in failure_types.into_iter().filter(|it| may_show(it)) {
+        for failure_type in
+            failure_types.into_iter().filter(|it| may_show(it) && !self.profile_ignores(it))
+        {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
             let known = Vec::from_iter(ignored.clone().map(|it| match self.declaration(&it.id) {
                 Some(_) => it.bug.clone().into_declared(),

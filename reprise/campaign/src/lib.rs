@@ -9,7 +9,9 @@
 
 mod batch;
 mod campaign;
+mod compared;
 mod error;
+mod excuse;
 mod finding;
 mod grouping;
 pub mod guided;
@@ -27,7 +29,9 @@ mod verdict;
 
 pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
+pub use compared::keep_comparisons;
 pub use error::Error;
+pub use excuse::Excuse;
 pub use finding::{Declaration, EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
 pub use grouping::{Grouping, Notice};
 pub use hunt::{Progress, Resources, hunt, list_failures};

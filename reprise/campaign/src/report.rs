@@ -112,6 +112,8 @@ impl Report {
 
     /// Reads a campaign's results.
     pub fn read(state: &State, id: CampaignId) -> Result<Report, Error> {
+        // A copy is called finished after its results are stored, so this is read before them.
+        let origin = state.origin(id);
         state.snapshot(|| {
             let (campaign, mut tally) = (state.campaign(id)?, state.tally(id)?);
             let (mut findings, earlier_rounds) = (state.findings(id)?, state.earlier_rounds(id));
@@ -123,8 +125,8 @@ impl Report {
                 }
             }
             Ok(Report {
-                status: state.status(&campaign),
-                origin: state.origin(id),
+                status: origin.as_ref().map_or_else(|| state.status(&campaign), |it| it.status),
+                origin,
                 earlier_rounds,
                 rechecks: state.rechecks(rechecked)?,
                 earlier: earlier(state, rechecked)?,

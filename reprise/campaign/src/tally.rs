@@ -185,8 +185,9 @@ impl Tally {
         totals.add_peak(run.peak_memory, Some(seed));
         // Both runs of a mismatch may have come to their end.
         let has_died = run.failure.as_ref().is_some_and(|it| it.property != MISMATCH);
+        let has_no_verdict = run.failure.as_ref().is_some_and(|it| !it.kind.is_bug());
         totals.seeds_cut_short +=
-            u64::from(run.outcome.as_ref().map_or(has_died, |it| it.cut_short));
+            u64::from(has_no_verdict || run.outcome.as_ref().map_or(has_died, |it| it.cut_short));
         if let Some(outcome) = &run.outcome {
             self.add_outcome(seed, outcome);
         }

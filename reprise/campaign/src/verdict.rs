@@ -5,7 +5,7 @@
 //! runs decide that, and those include the rechecks with which it began.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Profile, Report, Totals};
+use crate::{CampaignStatus, Report, Totals};
 use reprise_driver::triage::FindingId;
 use reprise_plan::Catalog;
 
@@ -47,8 +47,8 @@ impl Report {
             Vec::from_iter(findings.clone().filter(|it| it.counts()).map(|it| &it.failure));
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
-        let may_be_harmless = !Profile::reporting(&self.campaign.goal.profile).ignore.is_empty()
-            || !failures.is_empty();
+        let may_be_harmless =
+            !self.campaign.goal.reporting().ignore.is_empty() || !failures.is_empty();
         match self.shortfall() {
             _ if failures.iter().any(|failure| failure.kind.is_bug()) => Verdict::Failed,
             Some(why) if !is_lagging || may_be_harmless => Verdict::Incomplete(why),

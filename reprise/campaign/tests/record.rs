@@ -24,6 +24,7 @@ fn batch(seeds: impl IntoIterator<Item = u64>) -> Batch {
             failure: (seed % 2 == 1)
                 .then(|| Violation::new("evenness", "odd", "It is odd.").into()),
             outcome: None,
+            probes_at_death: None,
             trace_hash: TraceHash(seed),
             events: 0,
             simulated: Span::ZERO,

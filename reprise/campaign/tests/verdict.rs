@@ -111,3 +111,22 @@ fn a_farm_that_has_lost_a_failure_neither_takes_it_from_the_copy_nor_passes() {
         assert_eq!(state.campaigns().unwrap().len(), 2);
     }
 }
+
+#[test]
+fn a_copy_is_whole_while_another_command_replaces_it() {
+    let directory = tempfile::tempdir().unwrap();
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                let (state, goal) =
+                    (State::open(directory.path()).unwrap(), Goal::new("0..10".parse().unwrap()));
+                for _ in 0..10 {
+                    let id = copy(&state, goal.clone(), 10, vec![], vec![]).campaign.id;
+                    for _ in 0..50 {
+                        assert_eq!(Report::read(&state, id).unwrap().verdict(), Verdict::Passed);
+                    }
+                }
+            });
+        }
+    });
+}

@@ -10,7 +10,7 @@ use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
     FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
 };
-use reprise_plan::{DeclaredBug, IgnoredSymptom, Plan};
+use reprise_plan::{DeclaredBug, Plan};
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -75,7 +75,8 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
             Standing::Refused(why) => bail!("the declared bug `{name}` {why}"),
         }
     }
-    add_to_goal(goal, present)
+    goal.ignore_too(present);
+    Ok(())
 }
 
 /// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.
@@ -102,18 +103,6 @@ pub fn standing(oracle: &dyn Oracle, build: &Build, declared: &DeclaredBug) -> R
     let plan = Plan::from_json(&declared.plan)
         .with_context(|| format!("the plan of the declared bug `{}`", declared.name))?;
     Ok(Standing::of(oracle, declared, plan, build.holds_executables())?)
-}
-
-/// Has a goal ignore these findings too.
-pub fn add_to_goal(goal: &mut Goal, findings: Vec<IgnoredFinding>) -> Result<()> {
-    let symptom = |IgnoredFinding { failure_type, .. }: &IgnoredFinding| IgnoredSymptom {
-        property: failure_type.property.clone(),
-        symptom: failure_type.symptom.clone(),
-    };
-    let symptoms = Vec::from_iter(findings.iter().map(symptom));
-    goal.profile = crate::profile::extend_report(goal.profile.take(), "ignore", &symptoms)?;
-    goal.ignore.extend(findings);
-    Ok(())
 }
 
 /// Only a shrunk plan shows which faults the bug needs.

@@ -20,7 +20,11 @@ pub struct ProfileChoice {
 impl ProfileChoice {
     /// The profile, with `--properties` written into it. Only a build can check its fields.
     pub fn read(&self) -> Result<Option<Profile>> {
-        extend_report(self.read_file()?, "properties", &self.properties)
+        let profile = self.read_file()?;
+        if self.properties.is_empty() {
+            return Ok(profile);
+        }
+        Ok(Some(Profile::with_report_list(profile, "properties", &self.properties)))
     }
 
     fn read_file(&self) -> Result<Option<Profile>> {
@@ -34,28 +38,6 @@ impl ProfileChoice {
         toml.parse::<toml::Table>().with_context(|| format!("profile {name}"))?;
         Ok(Some(Profile { name, toml }))
     }
-}
-
-/// Adds to a list in the profile's `[report]` table. From there it reaches every plan, a farm's
-/// workers and the campaign's stored profile, so that a seed replays as it was hunted.
-pub fn extend_report(
-    profile: Option<Profile>,
-    list: &str,
-    items: &[impl serde::Serialize],
-) -> Result<Option<Profile>> {
-    if items.is_empty() {
-        return Ok(profile);
-    }
-    let Profile { name, toml } =
-        profile.unwrap_or(Profile { name: "reference".into(), toml: String::new() });
-    let mut table: toml::Table = toml.parse()?;
-    let entries = (table.entry("report").or_insert(toml::Table::new().into()).as_table_mut())
-        .and_then(|report| report.entry(list).or_insert(toml::Value::Array(vec![])).as_array_mut())
-        .with_context(|| format!("profile {name}: `report.{list}` must be a list"))?;
-    for item in items {
-        entries.push(toml::Value::try_from(item)?);
-    }
-    Ok(Some(Profile { name, toml: table.to_string() }))
 }
 
 /// A seed's plan. If the build refuses the profile, the error names the file and the field.

@@ -217,7 +217,18 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
         let (failure, outcome, events, simulated, replayed, cpu, slowest, peak_memory) =
             Default::default();
         let trace_hash = TraceHash(hash);
-        Run { failure, outcome, trace_hash, events, simulated, replayed, cpu, slowest, peak_memory }
+        Run {
+            failure,
+            outcome,
+            probes_at_death: None,
+            trace_hash,
+            events,
+            simulated,
+            replayed,
+            cpu,
+            slowest,
+            peak_memory,
+        }
     };
     let database = crate::fixtures::TestDatabase::sqlite();
     let ((_coordinator, client), build) = (crate::fixtures::serve(&database), BuildId::of(&[]));

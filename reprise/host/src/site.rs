@@ -29,6 +29,11 @@ pub enum SiteKind {
 #[linkme::distributed_slice]
 pub static SITES: [Site];
 
+/// The name of each `always!`, so that `verify` can tell when an edit has removed one.
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static ASSERTIONS: [&'static str];
+
 /// One entry for each site that is reached without a host, so that other systems pay nothing.
 #[doc(hidden)]
 #[linkme::distributed_slice]
@@ -92,6 +97,7 @@ macro_rules! always {
     ($host:expr, $condition:expr, $name:literal) => {
         let holds: bool = $condition;
         if !holds {
+            $crate::list_assertion!($name);
             $host.violated($name);
         }
     };
@@ -124,6 +130,16 @@ macro_rules! margin {
 
 #[cfg(feature = "simulation")]
 mod simulation {
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! list_assertion {
+        ($name:literal) => {{
+            #[$crate::private::linkme::distributed_slice($crate::private::ASSERTIONS)]
+            #[linkme(crate = $crate::private::linkme)]
+            static NAME: &'static str = $name;
+        }};
+    }
+
     #[doc(hidden)]
     #[macro_export]
     macro_rules! simulating {
@@ -163,6 +179,12 @@ mod simulation {
 /// In production the macros' arguments are still type-checked, in a branch that is never taken.
 #[cfg(not(feature = "simulation"))]
 mod production {
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! list_assertion {
+        ($name:literal) => {};
+    }
+
     #[doc(hidden)]
     #[macro_export]
     macro_rules! reach_without_host {

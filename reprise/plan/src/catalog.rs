@@ -18,6 +18,9 @@ pub struct Catalog {
     pub operations: Vec<String>,
     /// Each property's name, with what it promises in one sentence.
     pub properties: Vec<(String, String)>,
+    /// The names of its assertions, such as `always!`. They have no bearing on any plan.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub assertions: Vec<String>,
     /// The simulator's settings and the system's.
     pub settings: Vec<Setting>,
     /// Those of them in which nodes may differ.

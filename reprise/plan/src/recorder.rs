@@ -29,9 +29,15 @@ pub const LATEST_EVENTS: u64 = 1 << 12;
 /// The size of a note.
 pub const NOTE_WORDS: usize = 2;
 
-/// The size of the whole. Pages that a run does not reach cost nothing.
-pub const WORDS: usize =
+/// Holds one more than the number of probes, or zero if the latest run has marked none. A word for each
+/// probe follows, in the catalog's order, which is not zero once the run has reached it.
+pub const PROBE_MARKS: usize =
     name_position(NAMES) + (FIRST_EVENTS + LATEST_EVENTS) as usize * NOTE_WORDS;
+/// The most probes that can be marked.
+pub const PROBES_MAX: usize = 1 << 16;
+
+/// The size of the whole. Pages that a run does not reach cost nothing.
+pub const WORDS: usize = PROBE_MARKS + 1 + PROBES_MAX;
 
 /// Where a name is kept.
 pub const fn name_position(name: usize) -> usize {

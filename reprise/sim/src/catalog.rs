@@ -2,8 +2,10 @@
 
 use crate::System;
 use crate::settings::all_settings;
+use reprise_host::private::ASSERTIONS;
 use reprise_host::{SiteKind, sites};
 use reprise_plan::{Catalog, SiteInfo};
+use std::collections::BTreeSet;
 
 /// Describes a system: everything that its plans and profiles may name.
 pub fn catalog<S: System>() -> Catalog {
@@ -14,7 +16,7 @@ pub fn catalog<S: System>() -> Catalog {
         spec.nodes + machines.client_machines + u8::from(!S::runbook().is_empty()) <= 16,
         "a system has at most 16 machines"
     );
-    let owned = |names: &[&str]| names.iter().map(|&name| name.into()).collect();
+    let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| String::from(name)));
     let catalog = Catalog {
         system: spec.name.into(),
         nodes: spec.nodes,
@@ -26,6 +28,12 @@ pub fn catalog<S: System>() -> Catalog {
             .iter()
             .map(|&(name, text)| (name.into(), text.into()))
             .collect(),
+        // An SDK declares an executable's `Always` as a probe too.
+        assertions: BTreeSet::from_iter(
+            owned(&ASSERTIONS).into_iter().chain(machines.probes.iter().map(|it| it.name.into())),
+        )
+        .into_iter()
+        .collect(),
         settings: all_settings(&spec),
         node_settings: owned(machines.node_settings),
         runbook: S::runbook()

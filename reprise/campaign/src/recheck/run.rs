@@ -42,7 +42,9 @@ impl RecheckTask {
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
             is_there |= runs.run_sample()? && !self.finding.variations.is_decisive();
         }
-        Ok(Recheck { reproduced_as: runs.recurred_as.filter(|_| is_there), ..runs.recheck })
+        let recheck =
+            Recheck { reproduced_as: runs.recurred_as.filter(|_| is_there), ..runs.recheck };
+        goal.keep_apart(runs.runner, &runs.catalog, &self.finding, recheck)
     }
 
     fn has_its_symptom(&self, failure: &Failure) -> bool {
@@ -187,7 +189,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     /// Has the run go past whatever this campaign leaves out, except the finding itself.
     fn choose_reports(&self, plan: &mut Plan) {
         let FailureType { property, symptom, .. } = &self.task.finding.failure_type;
-        let wanted = Profile::reporting(&self.goal.profile);
+        let wanted = self.goal.reporting();
         for ignored in wanted.ignore {
             plan.report.stop_ignoring(&ignored.property, &ignored.symptom);
             plan.report.ignore.push(ignored);

@@ -19,6 +19,16 @@ impl State {
         campaign: CampaignId,
         findings: &[(Finding, Vec<Seed>)],
     ) -> Result<(), Error> {
+        self.replace_findings_and(campaign, findings, || Ok(()))
+    }
+
+    /// The same, with more changes in the same transaction.
+    pub(super) fn replace_findings_and(
+        &self,
+        campaign: CampaignId,
+        findings: &[(Finding, Vec<Seed>)],
+        change_more: impl FnOnce() -> Result<(), Error>,
+    ) -> Result<(), Error> {
         // A plan file is there before the database names it, and stays, since its path was shown.
         for (finding, _) in findings {
             let (path, text) = (self.plan_file(campaign, &finding.id), finding.plan.to_json());
@@ -27,6 +37,7 @@ impl State {
             }
         }
         let turn = self.write()?;
+        change_more()?;
         self.change("DELETE FROM findings WHERE campaign = ?", [campaign])?;
         for (finding, seeds) in findings {
             let seeds: Vec<u8> = seeds.iter().flat_map(|seed| seed.0.to_le_bytes()).collect();

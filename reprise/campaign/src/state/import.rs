@@ -4,7 +4,7 @@ use super::column::Json;
 use super::{State, replace_file};
 use crate::{
     Batch, Campaign, CampaignId, CampaignStatus, Error, Example, Finding, Goal, Recheck, SeedRange,
-    Tally, Totals,
+    Tally, Totals, keep_comparisons,
 };
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureFeatures, Signature};
@@ -135,13 +135,28 @@ impl State {
                 self.set_origin(other.id, &Origin { displaced: true, ..namesake })?;
             }
         }
-        // A copy is never resumed here. One that is cut short says so, until it is made again.
+        // A copy is never resumed here.
         self.finish(id)?;
-        self.set_origin(id, &Origin { status: CampaignStatus::Stopped, ..origin.clone() })?;
-        self.forget_conclusion(id)?;
-        self.forget_results(id)?;
-        self.record(id, &batch)?;
-        self.replace_findings(id, &findings)?;
+        let was_finished = self.origin(id).is_some_and(|it| it.status == CampaignStatus::Finished);
+        let has_news = self.failing_seeds(id)?.len() < failing.len()
+            || self.rechecks(id)?.iter().map(|it| it.remaining.len()).sum::<usize>()
+                < batch.rechecks.iter().map(|it| it.remaining.len()).sum();
+        // Another command may have fetched a later state, and stored it sooner.
+        if was_finished && !has_news && origin.status == CampaignStatus::Running {
+            self.set_origin(id, &Origin { status: CampaignStatus::Finished, ..origin })?;
+            return self.campaign(id);
+        }
+        // Results that are about to change must not pass meanwhile, or if this command is killed.
+        if has_news || !was_finished {
+            self.set_origin(id, &Origin { status: CampaignStatus::Running, ..origin.clone() })?;
+            self.forget_conclusion(id)?;
+        }
+        let compared = Vec::from_iter(self.findings(id)?.into_iter().map(|it| it.finding));
+        keep_comparisons(&compared, &mut findings);
+        self.replace_findings_and(id, &findings, || {
+            self.forget_results(id)?;
+            self.insert_batch(id, &batch)
+        })?;
         self.set_origin(id, &origin)?;
         self.campaign(id)
     }
@@ -160,13 +175,12 @@ impl State {
         self.folder(campaign).join("origin")
     }
 
+    /// The caller has a transaction open.
     fn forget_results(&self, campaign: CampaignId) -> Result<(), Error> {
-        let turn = self.write()?;
         for table in ["checked", "failures", "plans", "classes", "spreads", "rechecks"] {
             self.change(&format!("DELETE FROM {table} WHERE campaign = ?"), [campaign])?;
         }
         let nothing = Json(Totals::default());
-        self.change("UPDATE totals SET totals = ? WHERE campaign = ?", (nothing, campaign))?;
-        Ok(turn.lock.commit()?)
+        self.change("UPDATE totals SET totals = ? WHERE campaign = ?", (nothing, campaign))
     }
 }

@@ -14,6 +14,12 @@ impl State {
     /// Records a batch in one transaction. If any of its seeds has a result already, nothing is.
     pub fn record(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
         let turn = self.write()?;
+        self.insert_batch(campaign, batch)?;
+        Ok(turn.lock.commit()?)
+    }
+
+    /// The caller has a transaction open.
+    pub(super) fn insert_batch(&self, campaign: CampaignId, batch: &Batch) -> Result<(), Error> {
         self.record_checked(campaign, &batch.checked)?;
         self.record_failures(campaign, batch)?;
         self.record_tally(campaign, &batch.tally)?;
@@ -29,7 +35,7 @@ impl State {
                 self.record_plan(campaign, it.seed, &it.plan)?;
             }
         }
-        Ok(turn.lock.commit()?)
+        Ok(())
     }
 
     fn record_checked(&self, campaign: CampaignId, seeds: &RangeSet<u64>) -> Result<(), Error> {

@@ -4,7 +4,7 @@ use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
-use crate::ignored::{add_declared_bugs, add_to_goal, ignored_findings};
+use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
 use crate::profile::{self, ProfileChoice};
@@ -255,6 +255,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     }
     let loan = farm.as_ref().and_then(|it| it.borrow(&build, Some(&base), args.jobs, ALL_CORES));
     let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt)?;
+    farm.iter().try_for_each(|farm| farm.send_comparison(&state, last))?;
     conclude(last, Some((&named, &base)))
 }
 
@@ -328,13 +329,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
     let mut goal = Goal {
-        seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         named_seeds: args.seeds.is_some(),
-        ignored_by_profile: Profile::reporting(&profile).ignore,
         profile,
-        ignore: Vec::new(),
-        base: None,
-        declared: Vec::new(),
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
         budget: args.budget,
@@ -343,9 +339,11 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         first: args.first,
         shrink: !args.no_shrink,
         recheck: true,
+        ..Goal::new(args.seeds.map_or_else(fresh_seeds, Ok)?)
     };
+    goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
     add_declared_bugs(&mut goal, &build, args.jobs)?;
-    add_to_goal(&mut goal, ignored_findings(cx, &to_ignore, &build, args.jobs)?)?;
+    goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }

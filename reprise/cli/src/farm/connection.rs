@@ -5,10 +5,10 @@ use crate::jobs::{Jobs, interrupted};
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
-use reprise_campaign::{Campaign, CampaignStatus, Origin, State};
+use reprise_campaign::{Campaign, CampaignId, CampaignStatus, Origin, Report, State, Verdict};
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::{Client, Ending, Error, Key, LoanTerms, Status};
+use reprise_farm::api::{Client, Compared, Ending, Error, Key, LoanTerms, Status};
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
@@ -120,11 +120,32 @@ impl Farm {
         Ok(self.client.upload_from(std::fs::File::open(build.path())?).map(drop)?)
     }
 
-    /// The campaign with this name, or else the farm's latest.
+    /// Tells the farm what a comparison with a base has made of its `last` round and the earlier ones, so
+    /// that later hunts and colleagues have that too.
+    pub fn send_comparison(&self, state: &State, last: CampaignId) -> Result<()> {
+        let report = Report::read(state, last)?;
+        let Some(earlier) = &report.earlier_rounds else { return Ok(()) };
+        let has_passed = report.verdict() == Verdict::Passed;
+        for &round in earlier.iter().chain([&last]) {
+            let name = state.origin(round).context("a round is not the farm's")?.name;
+            let failures = state.totals(round)?.seeds_failed;
+            let findings = state.findings(round)?.into_iter().map(|it| it.finding);
+            let compared = findings.filter(|it| it.attribution.is_some()).map(Compared::finding);
+            for conclusion in compared.chain(has_passed.then_some(Compared::Passed { failures })) {
+                self.ask(|client| client.add_comparison(&name, &conclusion)).with_context(
+                    || format!("the comparison is on record here, but cannot be added to {name}"),
+                )?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The campaign with this name, or else the latest that this user has submitted.
     pub fn campaign(&self, name: Option<&str>) -> Result<Status> {
         let Some(name) = name else {
-            let latest = self.ask(Client::campaigns)?.into_iter().next();
-            return latest.context("the farm has no campaign");
+            let latest = self.ask(Client::own_latest_campaign)?;
+            return latest
+                .context("the farm has no campaign of yours; name one that `campaigns` lists");
         };
         let id = name.parse()?;
         let status = self.ask(|client| client.status(id))?;

@@ -1,16 +1,18 @@
 //! Compares the failures of a hunt's rounds with the base, and records what comes of that.
 
+use super::excuses::origin_of_ignored;
 use crate::ignored::shrunk_example;
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{headline, note};
 use crate::triage::Triage;
 use anyhow::{Context as _, Result};
 use reprise_campaign::{
-    Batch, CampaignId, Finding, IgnoredFinding, Label, Profile, Report, State, plain_type,
+    Batch, CampaignId, Finding, Goal, IgnoredFinding, Label, Profile, Report, State,
+    keep_comparisons, plain_type,
 };
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
-    Allowance, Attribution, BugOrigin, Change, FailureType, FindingId, KnownBug,
+    Allowance, Attribution, BugOrigin, Change, FailureType, FindingId, KnownBug, ShrunkFailure,
 };
 use reprise_farm::Loan;
 use reprise_plan::{FailureKind, Plan, Seed};
@@ -24,20 +26,34 @@ pub struct Judge<'a> {
     state: &'a State,
     base: &'a Build,
     head: &'a Build,
+    /// The user's goal, which ignores nothing that the rounds have found.
+    wanted: &'a Goal,
     jobs: Jobs,
     loan: Option<Arc<Loan>>,
     /// A finding is judged once, though later rounds may list it again.
     judged: BTreeMap<FindingId, Attribution>,
+    /// The same for the bugs that `wanted` ignores. See [`origin_of_ignored`].
+    ignored: BTreeMap<FindingId, Option<Attribution>>,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(
         state: &'a State,
         [base, head]: [&'a Build; 2],
+        wanted: &'a Goal,
         jobs: Jobs,
         loan: Option<Arc<Loan>>,
     ) -> Judge<'a> {
-        Judge { state, base, head, jobs, loan, judged: BTreeMap::new() }
+        Judge {
+            state,
+            base,
+            head,
+            wanted,
+            jobs,
+            loan,
+            judged: BTreeMap::new(),
+            ignored: BTreeMap::new(),
+        }
     }
 
     /// Gives each of a round's findings its origin. Returns those that the next round is to ignore.
@@ -53,19 +69,22 @@ impl<'a> Judge<'a> {
         let mut findings = self.findings_of(round)?;
         for (finding, _) in &mut findings {
             finding.attribution = self.judged.get(&finding.id).copied();
-            if finding.attribution.is_some() {
+            if finding.attribution.is_some() || !self.is_compared(&finding.failure_type) {
                 continue;
             }
-            let declared = report.campaign.goal.declaration(&finding.id);
+            if finding.ignored {
+                let origins = self.origins_of_ignored(round, &finding.failure_type)?;
+                let origins = origins.into_values().flatten();
+                finding.attribution = origins.min_by_key(|it| it.origin == BugOrigin::Inherited);
+                finding.attribution.inspect(|&it| announce(finding, it));
+                self.judged.extend(finding.attribution.map(|it| (finding.id.clone(), it)));
+                continue;
+            }
             let attribution = self.compare(round, finding.id.to_string(), |change| {
-                let mut of_base = change.base.catalog().known_bugs.iter();
-                if declared.is_some_and(|own| of_base.any(|it| it.name == own.name)) {
-                    return Ok(Attribution::without_variations(BugOrigin::Inherited));
-                }
                 let by_symptom =
                     IgnoredFinding::by_symptom(finding.id.clone(), finding.failure_type.clone());
                 if is_spent && change.is_repeated(&finding.plan, &finding.failure)? {
-                    inherited.extend((!finding.ignored).then_some(by_symptom));
+                    inherited.push(by_symptom);
                     return Ok(Attribution::without_variations(BugOrigin::Inherited));
                 }
                 if !finding.shrunk
@@ -75,10 +94,7 @@ impl<'a> Judge<'a> {
                 }
                 let attribution = change.attribute(&finding.example())?;
                 // A round that does not stop at its first finding is the last.
-                if attribution.origin == BugOrigin::Inherited
-                    && !finding.ignored
-                    && report.campaign.goal.first
-                {
+                if attribution.origin == BugOrigin::Inherited && report.campaign.goal.first {
                     let bug = KnownBug::learn(change.head, &finding.example())?;
                     inherited.push(IgnoredFinding { bug, ..by_symptom });
                 }
@@ -93,49 +109,119 @@ impl<'a> Judge<'a> {
         Ok(inherited)
     }
 
+    /// A run with no verdict has no origin, and the profile leaves out symptoms whatever causes them.
+    fn is_compared(&self, failure_type: &FailureType) -> bool {
+        failure_type.kind.is_bug() && !self.wanted.profile_ignores(failure_type)
+    }
+
+    /// The origin of each bug with this symptom that the user's goal ignores.
+    fn origins_of_ignored(
+        &mut self,
+        round: CampaignId,
+        failure_type: &FailureType,
+    ) -> Result<BTreeMap<FindingId, Option<Attribution>>> {
+        let (mut origins, wanted) = (BTreeMap::new(), self.wanted);
+        for IgnoredFinding { id, .. } in
+            wanted.ignore.iter().filter(|it| it.failure_type == *failure_type)
+        {
+            if !self.ignored.contains_key(id) {
+                let work = |change: Change<'_>| origin_of_ignored(self.state, wanted, id, change);
+                let origin = self.compare(round, id.to_string(), work)?;
+                if origin.is_none() {
+                    note(format_args!(
+                        "{:>12} {id} is not the base's, but is ignored as asked",
+                        "Compared"
+                    ));
+                }
+                self.ignored.insert(id.clone(), origin);
+            }
+            origins.insert(id.clone(), self.ignored[id]);
+        }
+        Ok(origins)
+    }
+
     /// Looks among the failures that were put down to the base's bugs, and makes a finding of each
-    /// new bug there.
-    pub fn look_for_new_bugs(&self, rounds: &[CampaignId]) -> Result<()> {
-        let mut inherited = BTreeMap::new();
+    /// new bug there. Some are in no finding, since only a recheck had them, or they came second in a run.
+    pub fn look_for_new_bugs(&mut self, rounds: &[CampaignId]) -> Result<()> {
+        let mut excused = BTreeMap::<FailureType, BTreeSet<FindingId>>::new();
+        for IgnoredFinding { id, failure_type, .. } in &self.wanted.ignore {
+            excused.entry(failure_type.clone()).or_default().insert(id.clone());
+        }
+        let mut blamed = BTreeSet::new();
         for &round in rounds {
-            for stored in self.state.findings(round)? {
-                if stored.finding.is_inherited() && stored.finding.failure.kind.is_bug() {
-                    inherited.entry(stored.finding.failure_type.clone()).or_insert(stored.finding);
+            for finding in self.state.findings(round)?.into_iter().map(|it| it.finding) {
+                if finding.is_inherited() {
+                    excused.entry(finding.failure_type).or_default().insert(finding.id);
+                } else if finding.counts() && !finding.told_apart_from().is_empty() {
+                    blamed.insert(finding.failure_type);
                 }
             }
         }
-        let last = *rounds.last().expect("there is a round");
-        for (failure_type, old) in inherited {
-            let (places, plans): (Vec<_>, Vec<_>) =
-                self.failures(rounds, &failure_type)?.into_iter().unzip();
-            let search = |change: Change<'_>| Ok(change.find_new_bug(&failure_type, &plans)?);
-            let found = self.compare(last, format!("the failures of {}", old.id), search)?;
-            let Some((index, shrunk, attribution)) = found else { continue };
-            let (round, seed) = places[index];
-            let mut new = Finding {
-                id: self.unused_name(&failure_type)?,
-                aliases: Vec::new(),
-                label: Label::New,
-                ignored: false,
-                set_apart: Some(format!("unlike {}, its plan passes on the base", old.id)),
-                attribution: Some(attribution),
-                sample: vec![seed],
-                shrunk: failure_type.kind != FailureKind::Nondeterminism,
-                example_seed: seed,
-                example_hash: None,
-                ..self.replayed(old.shown_by(shrunk))?
-            };
-            announce(&new, attribution);
-            let (mut findings, mut own) = (self.findings_of(round)?, Vec::new());
-            for (finding, seeds) in &mut findings {
-                own.extend(seeds.extract_if(.., |it| *it == seed));
-                finding.seeds = seeds.len() as u64;
-            }
-            new.seeds = own.len() as u64;
-            findings.insert(0, (new, own));
-            self.state.replace_findings(round, &findings)?;
+        // A bug that an earlier hunt found in this way would only get a second name.
+        excused.retain(|it, _| self.is_compared(it) && !blamed.contains(it));
+        for (failure_type, ids) in excused {
+            self.look_for_new_bug(rounds, failure_type, Vec::from_iter(ids))?;
         }
         Ok(())
+    }
+
+    /// The same for one symptom, whose failures were put down to the `old` findings.
+    fn look_for_new_bug(
+        &mut self,
+        rounds: &[CampaignId],
+        failure_type: FailureType,
+        mut old: Vec<FindingId>,
+    ) -> Result<()> {
+        let last = *rounds.last().expect("there is a round");
+        let failures = self.failures(rounds, &failure_type)?;
+        if failures.is_empty() {
+            return Ok(());
+        }
+        let origins = self.origins_of_ignored(last, &failure_type)?;
+        let is_accepted = |id: &FindingId| origins.get(id) == Some(&None);
+        old.retain(|id| !is_accepted(id));
+        let Some(first) = old.first() else { return Ok(()) };
+        let mut runner = Runner::new(self.head);
+        let (catalog, mut places, mut plans) = (runner.catalog()?, Vec::new(), Vec::new());
+        for (place, plan) in failures {
+            if !self.wanted.is_put_down_to(
+                is_accepted,
+                (&mut runner, &catalog),
+                (&plan, &failure_type),
+            )? {
+                places.push(place);
+                plans.push(plan);
+            }
+        }
+        let search = |change: Change<'_>| Ok(change.find_new_bug(&failure_type, &plans)?);
+        let found = self.compare(last, format!("the failures of {first}"), search)?;
+        let Some((index, shrunk, attribution)) = found else { return Ok(()) };
+        let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
+        let (round, example_seed) = places[index];
+        let new = self.replayed(Finding {
+            id: self.unused_name(&failure_type)?,
+            aliases: Vec::new(),
+            label: Label::New,
+            ignored: false,
+            set_apart: Some(Finding::unlike_on_base(&old)),
+            attribution: Some(attribution),
+            shrunk: failure_type.kind != FailureKind::Nondeterminism,
+            failure_type,
+            seeds: 0,
+            sample: Vec::new(),
+            example_seed,
+            example_hash: None,
+            plan,
+            failure,
+            replayed: false,
+            faults_before,
+            minimal,
+            variations,
+        })?;
+        announce(&new, attribution);
+        let mut findings = self.findings_of(round)?;
+        keep_comparisons(&[new], &mut findings);
+        Ok(self.state.replace_findings(round, &findings)?)
     }
 
     /// The plans of the failures with a symptom that do not count against the change. Those of earlier

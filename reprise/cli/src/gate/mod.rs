@@ -7,12 +7,12 @@
 //! may look just like one of those. See journal/gate.md.
 
 mod base;
+mod excuses;
 mod judge;
 mod outside;
 
 pub use base::Base;
 
-use crate::ignored::add_to_goal;
 use crate::jobs::Jobs;
 use anyhow::Result;
 use judge::Judge;
@@ -42,7 +42,7 @@ pub fn run(
         limits_shrinking: false,
         ..wanted.clone()
     };
-    let mut judge = Judge::new(state, [base, head], jobs, loan);
+    let mut judge = Judge::new(state, [base, head], wanted, jobs, loan);
     let (mut rounds, mut has_failed) = (Vec::new(), false);
     let mut left = [wanted.budget, wanted.time_limit];
     let last = loop {
@@ -61,7 +61,7 @@ pub fn run(
             break round;
         }
         rounds.push(round);
-        add_to_goal(&mut goal, inherited)?;
+        goal.ignore_too(inherited);
         goal.first = !has_failed && !is_spent && rounds.len() < ROUNDS_MAX;
         goal.recheck &= !has_rechecked_all(state, &report)?;
         goal.shrink &= !is_spent;

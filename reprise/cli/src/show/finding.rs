@@ -40,7 +40,7 @@ pub fn finding_text(
 ) -> anyhow::Result<String> {
     let finding = &stored.finding;
     let (id, seed) = (&finding.id, finding.example_seed);
-    let ignored = if finding.ignored { ", ignored" } else { "" };
+    let ignored = if finding.ignored && !finding.counts() { ", ignored" } else { "" };
     let (labelled, what) = (label(finding.label), headline(&finding.failure));
     let labelled = match finding.attribution {
         Some(it) if finding.counts() => style(it.origin).red().bold().to_string(),
@@ -173,6 +173,7 @@ pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Valu
         "aliases": finding.aliases,
         "label": label,
         "ignored": finding.ignored,
+        "excuse": finding.excuse().map(|it| it.name()),
         "set_apart": finding.set_apart,
         "origin": finding.attribution.map(|it| it.origin),
         "comparison": finding.attribution,

@@ -6,7 +6,7 @@
 
 use super::{headline, quoted};
 use crate::Context;
-use reprise_campaign::{Label, Profile, Report, StoredFinding};
+use reprise_campaign::{Label, Report, StoredFinding};
 use reprise_plan::{Failure, FailureKind};
 use std::time::Duration;
 
@@ -18,10 +18,9 @@ const HUNT_CASE: &str = "the hunt reaches its goal";
 pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
     let (mut cases, mut failures) = (Vec::<Case>::new(), Vec::new());
     for stored in &report.listed {
-        let inside = match &stored.finding {
-            it if it.is_inherited() => "<skipped message=\"inherited\"/>".into(),
-            it if it.ignored => "<skipped message=\"ignored\"/>".into(),
-            _ => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
+        let inside = match stored.finding.excuse() {
+            Some(excuse) => format!("<skipped message=\"{}\"/>", excuse.name()),
+            None => problem(&stored.finding.failure, &how_to_explain(cx, stored)),
         };
         cases.push((stored.finding.id.to_string(), inside));
         failures.push(&stored.finding.failure);
@@ -36,8 +35,12 @@ pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
     // A property has not held if only an ignored finding's recheck broke it, either.
     failures.extend(report.rechecks.iter().flat_map(|it| &it.remaining).map(|it| &it.failure));
 
-    let held =
-        checked_properties(report).filter(|name| failures.iter().all(|it| it.property != *name));
+    let has_held = |name: &String| {
+        let mut second = report.totals.also_ignored.keys();
+        failures.iter().all(|it| it.property != *name)
+            && !second.any(|it| it.starts_with(&format!("{name}: ")))
+    };
+    let held = checked_properties(report).filter(has_held);
     let absent = [FailureKind::Crash, FailureKind::Hang, FailureKind::Nondeterminism];
     let absent = absent.into_iter().filter(|&kind| failures.iter().all(|it| it.kind != kind));
     let shortfall = report.shortfall();
@@ -78,9 +81,9 @@ fn suite(name: &str, system: &str, cases: &[Case], elapsed: Duration) -> String 
     )
 }
 
-/// The system's properties, or those of them that `--properties` named.
+/// The system's properties, or those of them that the profile or `--properties` names.
 fn checked_properties(report: &Report) -> impl Iterator<Item = String> {
-    let named = Profile::reporting(&report.campaign.goal.profile).properties;
+    let named = report.campaign.goal.reporting().properties;
     let all = report.campaign.catalog.properties.iter().map(|(name, _)| name.clone());
     all.filter(move |name| named.is_empty() || named.contains(name))
 }

@@ -110,8 +110,7 @@ pub fn summary(
         detail.full || !is_declared || it.finding.counts()
     });
     let (inherited, others): (Vec<_>, _) = shown.partition(|it| it.finding.is_inherited());
-    for (title, list) in [("Inherited from the base", inherited), ("Not seen on the base", others)]
-    {
+    for (title, list) in [("Inherited from the base", inherited), ("Not inherited", others)] {
         if report.earlier_rounds.is_some() && !list.is_empty() {
             text += &format!("\n{}\n", style(title).bold().underlined());
         }

@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod corpus;
+mod excuses;
 mod explaining;
 mod findings;
 mod gate;

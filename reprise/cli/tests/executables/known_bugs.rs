@@ -113,9 +113,7 @@ fn a_failure_that_misses_any_of_the_declared_probes_is_reported() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the declaration excuses nothing")]
 fn a_probe_counts_if_the_run_fails_straight_after_it() {
     let ignored = ignored(&with_a_twin("['forgets']", "0"));
     assert!(ignored.contains(&true), "the declaration excuses nothing");

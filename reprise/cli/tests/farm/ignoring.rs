@@ -39,3 +39,55 @@ fn a_farm_judges_a_change_against_its_base() {
     assert_eq!(new["origin"], "introduced");
     workdir.json(0, &format!("replay {} --build CLEAN", text(&new["plan"])));
 }
+
+const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is old.";
+const DECLARED: &str = "# declares the stale read of lot 0";
+
+fn is_listed_as_passed(cluster: &Cluster) -> bool {
+    let client = reprise_farm::api::Client::new(&cluster.url, &cluster.token, None).unwrap();
+    client.campaigns().unwrap()[0].passed
+}
+
+#[test]
+fn the_farm_keeps_what_a_gate_has_found_among_an_old_bugs_failures() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    workdir.plant("base", &[OLD, DECLARED]);
+    let head = workdir.plant("head", &[OLD, &OLD.replace("0..5000", "5000..9000"), DECLARED]);
+    let gate = format!("hunt {head} --base ./base -j1");
+    let first = cluster.json(1, &format!("{gate} --seeds 0..20"));
+    let twin = text(&first["findings"][0]["id"]);
+    for state in [".reprise", "colleague"] {
+        cluster.json(1, &format!("replay {twin} --state {state}"));
+        let copy = cluster.json(0, &format!("report {} --state {state}", text(&first["campaign"])));
+        assert!(copy["verdict"] == "failed" && copy["findings"][0]["origin"] == "introduced");
+    }
+    let quiet = (0..).find(|&seed| workdir.lot(seed) >= 9000).unwrap();
+    let next = cluster.json(1, &format!("{gate} --seeds {quiet}..{} --state next", quiet + 1));
+    assert!(next["findings"][0]["id"] == twin && !is_listed_as_passed(&cluster));
+    cluster.json(0, "farm audit");
+}
+
+#[test]
+fn the_farm_and_a_new_copy_agree_with_a_hunt_that_passes_despite_failures() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    workdir.plant("base", &[OLD]);
+    for (bugs, options) in [(&[OLD, DECLARED][..], ""), (&[OLD], "--base ./base")] {
+        cluster
+            .json(0, &format!("hunt {} --seeds 0..20 -j1 {options}", workdir.plant("head", bugs)));
+        assert!(is_listed_as_passed(&cluster), "{options}");
+        assert_eq!(cluster.json(0, "report")["verdict"], "passed");
+    }
+}
+
+#[test]
+fn the_latest_campaign_is_never_a_colleagues() {
+    let cluster = Cluster::on_sqlite();
+    let (bob, hunt) = (cluster.make_token("bob", "user"), "--build CLEAN --seeds 0..1");
+    let own = cluster.detach(hunt);
+    cluster.start_as(&bob, "report").finish().json(2);
+    cluster.start_as(&bob, &format!("hunt --detach {hunt}")).finish().json(0);
+    let _worker = cluster.work("east");
+    assert_eq!(cluster.json(0, "hunt --resume")["campaign"], own);
+}

@@ -6,8 +6,8 @@
 use crate::runner::{Run, RunError};
 use crate::triage::analyse::reproduce;
 use crate::triage::failed_run::probes;
-use crate::triage::{FailureType, KnownBug, Oracle, TriageError};
-use reprise_plan::{DeclaredBug, FailureKind, IgnoredSymptom, Plan};
+use crate::triage::{FailureType, KnownBug, Oracle, ShrunkFailure, TriageError};
+use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan};
 
 /// What becomes of a declaration on one build.
 #[derive(Debug)]
@@ -38,21 +38,8 @@ impl Standing {
             )));
         }
 
-        let mut plan = Plan { recorded: None, ..plan };
-        // Another of them may come first in the run.
-        for other in &catalog.known_bugs {
-            let ignored = |symptom: &String| IgnoredSymptom {
-                property: other.property.clone(),
-                symptom: symptom.clone(),
-            };
-            plan.report.ignore.extend(other.symptoms().map(ignored));
-        }
-        declared.symptoms().for_each(|symptom| plan.report.stop_ignoring(property, symptom));
-
-        let is_its = |run: &Run| {
-            run.failure.as_ref().is_some_and(|it| declared.has_symptom_of(it))
-                && (run.outcome.is_none() || own.iter().all(|it| probes(catalog, run).contains(it)))
-        };
+        let plan = plan_to_run(catalog, declared, plan);
+        let is_its = |run: &Run| shows(catalog, declared, run);
         let failure = match reproduce(oracle, &plan, is_its) {
             Ok(Some(failure)) => failure,
             Ok(None) => {
@@ -93,4 +80,43 @@ impl Standing {
         });
         Ok(Standing::Shown(known.collect()))
     }
+
+    /// A declaration's own `plan`, with the failure that it or a variation has on the oracle's build.
+    pub fn example(
+        oracle: &dyn Oracle,
+        declared: &DeclaredBug,
+        plan: Plan,
+    ) -> Result<Option<ShrunkFailure>, TriageError> {
+        let catalog = oracle.catalog();
+        let plan = plan_to_run(catalog, declared, plan);
+        let failure = reproduce(oracle, &plan, |run| shows(catalog, declared, run))?;
+        let (faults_before, variations) = (plan.faults.len(), Default::default());
+        Ok(failure.map(|failure| ShrunkFailure {
+            plan,
+            failure,
+            variations,
+            faults_before,
+            minimal: false,
+        }))
+    }
+}
+
+/// The plan, made to go past the other declared bugs.
+fn plan_to_run(catalog: &Catalog, declared: &DeclaredBug, plan: Plan) -> Plan {
+    let mut plan = Plan { recorded: None, ..plan };
+    // Another of them may come first in the run.
+    for other in &catalog.known_bugs {
+        let ignored = |symptom: &String| IgnoredSymptom {
+            property: other.property.clone(),
+            symptom: symptom.clone(),
+        };
+        plan.report.ignore.extend(other.symptoms().map(ignored));
+    }
+    declared.symptoms().for_each(|symptom| plan.report.stop_ignoring(&declared.property, symptom));
+    plan
+}
+
+fn shows(catalog: &Catalog, declared: &DeclaredBug, run: &Run) -> bool {
+    run.failure.as_ref().is_some_and(|it| declared.has_symptom_of(it))
+        && declared.probes.iter().all(|it| probes(catalog, run).contains(it))
 }

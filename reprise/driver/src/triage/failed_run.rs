@@ -49,11 +49,17 @@ impl fmt::Display for FailureType {
     }
 }
 
-/// The names of the probes that a run hit.
+/// The names of the probes that a run is known to have hit.
 pub(crate) fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
-    let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits);
-    let probes = catalog.probes.iter().zip(hits);
-    probes.filter(|(_, hits)| **hits > 0).map(|(probe, _)| probe.name.clone()).collect()
+    let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits).enumerate();
+    let counted = hits.filter(|(_, hits)| **hits > 0).map(|(place, _)| place);
+    let places = counted.chain(run.probes_at_death.iter().flatten().copied());
+    places.filter_map(|place| Some(catalog.probes.get(place)?.name.clone())).collect()
+}
+
+/// Whether a run missed every probe that [`probes`] leaves out.
+pub(crate) fn are_probes_known(run: &Run) -> bool {
+    run.outcome.is_some() || run.probes_at_death.is_some()
 }
 
 /// A failing run.

@@ -10,7 +10,7 @@
 //! See journal/ignoring-a-bug.md.
 
 use crate::runner::Run;
-use crate::triage::failed_run::probes;
+use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::fault_family::FaultFamily;
 use crate::triage::parallel::run_all;
 use crate::triage::shrink::is_runaway;
@@ -107,7 +107,7 @@ impl KnownBug {
         if known.variations.is_decisive()
             && failing.len() > known.variations.failures_needed()
             && let Some(Some(usual)) = run_all(oracle, &[faultless])?.runs.pop()
-            && usual.outcome.is_some()
+            && are_probes_known(&usual)
         {
             let common = failing.iter().map(|it| probes(catalog, &it.run)).reduce(|a, b| &a & &b);
             bug.probes = &common.unwrap_or_default() - &probes(catalog, &usual);
@@ -122,7 +122,8 @@ impl KnownBug {
         }
 
         let failures = failing.iter().filter_map(|it| it.run.failure.as_ref());
-        for wording in [&known.failure].into_iter().chain(failures).map(Wording::of) {
+        // The failure on record comes last, since a farm may have cut it short.
+        for wording in failures.chain([&known.failure]).map(Wording::of) {
             if bug.wordings.iter().all(|it| it.differs_from(&wording)) {
                 bug.wordings.push(wording);
             }
@@ -248,7 +249,9 @@ impl KnownBug {
         let own = BTreeSet::from_iter(declared.filter(|it| self.probes.contains(*it)).cloned());
         let missed = &own - &probes(catalog, run);
         let allowed = if self.needs_every_probe { 0 } else { own.len() / 2 };
-        (run.outcome.is_some() && missed.len() > allowed).then_some(missed)
+        // A declaration excuses only what is shown to have reached its probes.
+        let can_miss = self.needs_every_probe || are_probes_known(run);
+        (can_miss && missed.len() > allowed).then_some(missed)
     }
 
     /// Whether a failing run has its wording, and reaches all its probes, of which there are some.

@@ -5,7 +5,7 @@
 //! the bug.
 
 use crate::runner::Run;
-use crate::triage::failed_run::probes;
+use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::parallel::run_all;
 use crate::triage::vary::vary;
 use crate::triage::{FailureType, Oracle, TriageError};
@@ -53,8 +53,7 @@ impl Variations {
             if list.is_decisive() {
                 let faultless = Plan { faults: Vec::new(), ..Plan::clone(plan) };
                 let run = run_all(oracle, &[faultless])?.runs.pop().flatten();
-                // A run that crashed does not say which probes it hit.
-                list.probes = match run.filter(|run| run.outcome.is_some()) {
+                list.probes = match run.filter(are_probes_known) {
                     Some(run) => &list.probes - &probes(oracle.catalog(), &run),
                     None => BTreeSet::new(),
                 };
@@ -119,7 +118,7 @@ impl Variations {
     /// edit may have removed the probe, and that says nothing.
     pub fn lacks_a_probe(&self, catalog: &Catalog, run: &Run) -> bool {
         let (hit, mut declared) = (probes(catalog, run), catalog.probes.iter().map(|it| &it.name));
-        run.outcome.is_some() && declared.any(|it| self.probes.contains(it) && !hit.contains(it))
+        are_probes_known(run) && declared.any(|it| self.probes.contains(it) && !hit.contains(it))
     }
 }
 

@@ -18,6 +18,23 @@ impl Wording {
         Wording(prose.map(String::from).collect())
     }
 
+    /// Cuts a text after about `bytes`, but keeps each new word of the rest, so that its wording is the
+    /// same. It takes no more once it has `bytes_max`.
+    pub fn abridge(text: &mut String, bytes: usize, bytes_max: usize) {
+        if text.len() <= bytes {
+            return;
+        }
+        let cut = text[..text.floor_char_boundary(bytes)].trim_end_matches(is_in_word).len();
+        let (mut short, mut seen) =
+            (format!("{} ...", &text[..cut]), BTreeSet::from_iter(words_of(&text[..cut])));
+        for word in words_of(&text[cut..]) {
+            if short.len() + word.len() < bytes_max && seen.insert(word) {
+                short.extend([" ", word]);
+            }
+        }
+        *text = short;
+    }
+
     pub(crate) fn differs_from(&self, other: &Wording) -> bool {
         let own = |a: &Wording, b: &Wording| a.0.difference(&b.0).count();
         own(self, other).min(own(other, self)) >= OWN_WORDS_MIN
@@ -28,10 +45,15 @@ impl Wording {
 /// since its symptom already says all that is not chance.
 pub(crate) fn words(failure: &Failure, lines: usize) -> impl Iterator<Item = &str> {
     let texts = [&failure.summary].into_iter().chain(failure.evidence.iter().take(lines));
-    texts
-        .filter(|_| failure.kind == FailureKind::Violation)
-        .flat_map(|text| text.split(|letter: char| !letter.is_alphanumeric() && letter != '_'))
-        .filter(|word| !word.is_empty() && !is_number(word))
+    texts.filter(|_| failure.kind == FailureKind::Violation).flat_map(|text| words_of(text))
+}
+
+fn words_of(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|letter| !is_in_word(letter)).filter(|word| !word.is_empty() && !is_number(word))
+}
+
+fn is_in_word(letter: char) -> bool {
+    letter.is_alphanumeric() || letter == '_'
 }
 
 /// Hexadecimal may have no digit.

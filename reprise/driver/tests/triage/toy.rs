@@ -65,6 +65,7 @@ impl Toy {
     pub fn with(bugs: &[Bug]) -> Toy {
         let site = |name: &str| SiteInfo { name: name.into(), location: String::new() };
         let catalog = Catalog {
+            assertions: Vec::new(),
             faults: None,
             package: None,
             system: "toy".into(),
@@ -303,6 +304,7 @@ impl Toy {
         }
         Ok(Run {
             failure: violation.map(|violation| Failure { kind, ..violation.into() }),
+            probes_at_death: None,
             outcome: (kind == FailureKind::Violation).then_some(outcome),
             trace_hash,
             events,

@@ -2,7 +2,8 @@
 //! trusted.
 
 use crate::api::{
-    CorpusPart, DAY, End, Exchange, FindingChange, Lines, NewToken, Piece, Source, Submission,
+    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, NewToken, Piece, Source,
+    Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
@@ -150,6 +151,16 @@ impl Lines {
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<(), String> {
         within(2 << 20, "the line coverage", self)
+    }
+}
+
+impl Compared {
+    /// Says what is wrong with it, if anything.
+    pub fn check(&self) -> Result<(), String> {
+        let Compared::Finding(finding) = self else { return Ok(()) };
+        require(finding.attribution.is_some(), "a finding that was compared must have an origin")?;
+        within(FAILURE_BYTES_MAX, "a failure", &finding.failure)?;
+        within(4 << 20, "a finding", finding)
     }
 }
 

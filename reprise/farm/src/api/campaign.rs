@@ -107,8 +107,8 @@ pub struct Status {
     pub finished: bool,
     /// Whether that has happened.
     pub reopened: bool,
-    /// Whether it has finished with no failure, and has done all that it was asked. A farm cannot tell
-    /// that of a part of a comparison with a base, and earlier versions did not record it.
+    /// Whether it has finished with no failure that counts, and has done all that it was asked. If it has a
+    /// base, the whole comparison must have passed. Earlier versions did not record it.
     pub passed: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,

@@ -2,9 +2,9 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Address, Audit, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter, FindingChange, Key,
-    LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network, NewToken, Overview,
-    Results, Status, Submission, TokenInfo, TrackedFinding,
+    Address, Audit, Compared, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter,
+    FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network,
+    NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
 };
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
@@ -121,6 +121,16 @@ impl Client {
     /// Gives the dashboard a campaign's line coverage.
     pub fn upload_lines(&self, campaign: &str, lines: &Lines) -> Result<(), Error> {
         self.post(&format!("/campaigns/{campaign}/lines"), lines)
+    }
+
+    /// Adds a conclusion of `hunt --base` to one of its campaigns.
+    pub fn add_comparison(&self, campaign: &str, compared: &Compared) -> Result<(), Error> {
+        self.post(&format!("/campaigns/{campaign}/compared"), compared)
+    }
+
+    /// The latest campaign that the caller has submitted.
+    pub fn own_latest_campaign(&self) -> Result<Option<Status>, Error> {
+        self.get("/own-latest-campaign", Load::Light)
     }
 
     /// Adds plans to one of the farm's corpora.

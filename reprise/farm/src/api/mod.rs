@@ -20,6 +20,8 @@
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
+//! | `POST /v1/campaigns/ID/compared` | its owner's | [`Compared`] | |
+//! | `GET /v1/own-latest-campaign` | user | | [`Status`], or null |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
 //! | `GET /v1/corpora/NAME/packed` | worker | | as [`News`]: its time in 8 bytes, and zstd |
@@ -42,6 +44,7 @@ mod branch;
 mod campaign;
 pub(crate) mod chunk;
 mod client;
+mod compared;
 mod failure_name;
 mod lines;
 mod loan;
@@ -66,6 +69,7 @@ pub use campaign::{
 };
 pub use chunk::ChunkHash;
 pub use client::Client;
+pub use compared::Compared;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
 pub use lines::{Lines, Untested};

@@ -79,8 +79,8 @@ pub fn stage(status: &Status) -> (Tone, &'static str) {
         Some(_) if !status.finished && status.shrinking > 0 => (Tone::Busy, "shrinking"),
         Some(_) if !status.finished => (Tone::Busy, "finishing"),
         Some(Ending::TooManyFailures) => (Tone::Bad, "too many failures"),
-        Some(_) if status.seeds_failed > 0 || status.findings > 0 => (Tone::Bad, "failed"),
         Some(_) if status.passed => (Tone::Good, "passed"),
+        Some(_) if status.seeds_failed > 0 || status.findings > 0 => (Tone::Bad, "failed"),
         Some(_) => (Tone::Quiet, "finished"),
     }
 }

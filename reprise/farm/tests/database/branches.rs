@@ -23,6 +23,7 @@ on_both_databases!(
     a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt,
     an_announcement_is_offered_until_it_is_delivered,
     filters_take_text_as_text,
+    a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options,
     a_standing_hunt_keeps_to_its_package,
     a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own,
     a_fix_goes_with_its_commit_when_a_branch_is_rewritten,
@@ -386,6 +387,44 @@ fn a_second_bug_with_the_same_symptom_is_announced(database: TestDatabase) {
         |build| if number_of(build) == 6 { Presence::Present } else { Presence::Absent };
     find_by_another_seed(&mut team, 6);
     assert_eq!(team.news(), ["found", "bisected"]);
+}
+
+fn a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options(database: TestDatabase) {
+    use reprise_campaign::{Declaration, Goal, IgnoredFinding, Profile};
+    use reprise_driver::triage::{FailureType, FindingId};
+    let ignore = |goal: &mut Goal, name: &str, is_declared: bool| {
+        let id = FindingId(format!("F-{name}"));
+        let failure_type =
+            FailureType::of(&reprise_plan::Violation::new("safety", name, "").into());
+        goal.ignore_too(vec![IgnoredFinding::by_symptom(id.clone(), failure_type)]);
+        let (name, reason, not_reproduced) = Default::default();
+        goal.declared.extend(is_declared.then_some(Declaration {
+            id,
+            name,
+            reason,
+            not_reproduced,
+        }));
+    };
+    let mut team = Team::new(database);
+    team.submit("lead", 0, |it, source| {
+        (it.priority, source.is_standing) = (Priority::Background, true);
+        ignore(&mut it.goal, "a", false);
+        ignore(&mut it.goal, "0", true);
+    });
+    for (number, base) in [(1, None), (2, Some(build_of(1).0))] {
+        team.submit("bob", number, |Submission { goal, .. }, _| {
+            goal.profile = Some(Profile::with_report_list(None, "properties", &["liveness"]));
+            goal.base = base.clone();
+            ignore(goal, "b", false);
+            ignore(goal, &number.to_string(), true);
+        });
+        team.work();
+        let standing = team.farm.db.campaigns().unwrap().remove(0);
+        let report = standing.goal.reporting();
+        assert!(standing.owner == "lead" && report.properties.is_empty());
+        let ignored = Vec::from_iter(report.ignore.into_iter().map(|it| it.symptom));
+        assert_eq!(ignored, ["a".into(), number.to_string()]);
+    }
 }
 
 fn a_campaign_is_listed_as_passed_only_if_its_hunt_passes(database: TestDatabase) {

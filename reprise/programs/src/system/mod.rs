@@ -324,6 +324,10 @@ impl System for Programs {
         self.redis.as_ref()?.last_progress()
     }
 
+    fn uncounted_probes(&self) -> Vec<&'static str> {
+        self.pending.borrow().probes.values().flatten().map(|site| site.name).collect()
+    }
+
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
         if let Some(redis) = &self.redis {
             redis.stats(stats);

@@ -147,6 +147,12 @@ pub trait System: Sized {
     /// Adds counts of the work done. Called after a violation too.
     fn stats(&self, _stats: &mut BTreeMap<String, u64>) {}
 
+    /// The probes that were reached, but that no host could count before the run ended.
+    #[doc(hidden)]
+    fn uncounted_probes(&self) -> Vec<&'static str> {
+        Vec::new()
+    }
+
     /// Whether a node has one of [`Spec::roles`] at present.
     fn has_role(_node: &Self::Node, _role: &str) -> bool {
         false

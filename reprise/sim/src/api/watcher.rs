@@ -68,6 +68,12 @@ pub trait Watcher {
         false
     }
 
+    /// Memory that outlives a crash, in which the run marks the probes that it reaches.
+    #[doc(hidden)]
+    fn probe_marks(&self) -> &'static [std::sync::atomic::AtomicU64] {
+        &[]
+    }
+
     /// Called with each line that a node logs through its host. The answer is as for a probe.
     fn logged(&mut self, _node: NodeId, _line: std::fmt::Arguments<'_>) -> bool {
         false

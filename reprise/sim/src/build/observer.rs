@@ -136,6 +136,10 @@ impl Watcher for Observer<'_> {
         crate::build::os_shim::get()
     }
 
+    fn probe_marks(&self) -> &'static [std::sync::atomic::AtomicU64] {
+        self.recorder.probe_marks()
+    }
+
     fn entering(&mut self, handler: &Handler) {
         watchdog::note_event(handler.number);
         self.recorder.note(handler);

@@ -43,6 +43,11 @@ impl FlightRecorder {
         self.words[layout::STARTED].store(0, Relaxed);
         self.words[layout::HASH].store(0, Relaxed);
         self.words[layout::TEXT_HASH].store(0, Relaxed);
+        self.words[layout::PROBE_MARKS].store(0, Relaxed);
+    }
+
+    pub fn probe_marks(&self) -> &'static [AtomicU64] {
+        &self.words[layout::PROBE_MARKS..]
     }
 
     pub fn note_text(&mut self, hash: u64) {

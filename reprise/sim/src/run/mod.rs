@@ -147,6 +147,11 @@ fn run_valid<S: System>(
     let ended = simulate(world, &delayed_plan, checks, &mut processes, foresight, horizon);
     Ok(ended.map(|(mut outcome, struck)| {
         system.stats(&mut outcome.stats);
+        for name in system.uncounted_probes() {
+            let probe = crate::catalog::site_number(&catalog.probes, name);
+            outcome.probe_hits[probe] = outcome.probe_hits[probe].saturating_add(1);
+            outcome.probe_last_hit[probe].get_or_insert(outcome.simulated);
+        }
         let is_whole = horizon.map_or(!outcome.cut_short, |it| outcome.simulated >= it.until);
         let service = (is_whole && outcome.violation.is_none()).then(|| system.service()).flatten();
         Finished { outcome, struck, service }

@@ -4,6 +4,7 @@
 //! faults that are in force into a thread-local variable. The sites that were hit are collected
 //! from there at the handler's next host call, or at its end.
 
+use super::sites::SiteIndex;
 use super::{Task, World};
 use crate::Rng;
 use crate::digest::hash_bytes;
@@ -20,6 +21,7 @@ pub(super) struct Hostless {
     in_force: Vec<(u64, usize, u32, Rng)>,
     /// Each site that was reached, and the fault that made it fire.
     reached: Vec<(&'static Site, Option<usize>)>,
+    index: SiteIndex,
 }
 
 thread_local! {
@@ -33,11 +35,15 @@ static HOOK: fn(&'static Site) -> bool = reach;
 
 fn reach(site: &'static Site) -> bool {
     CURRENT.with_borrow_mut(|current| {
-        let Some(Hostless { in_force, reached }) = current else { return false };
+        let Some(Hostless { in_force, reached, index }) = current else { return false };
         let name = (site.kind == SiteKind::Buggify).then(|| hash_bytes(site.name.as_bytes()));
         let mut faults = in_force.iter_mut().filter(|(hash, ..)| Some(*hash) == name);
         let fired =
             faults.find_map(|(_, fault, chance, rng)| rng.per_million(*chance).then_some(*fault));
+        // The handler may crash before its sites are collected.
+        if site.kind == SiteKind::Probe {
+            index.mark(index.number(site), true);
+        }
         reached.push((site, fired));
         fired.is_some()
     })
@@ -52,7 +58,11 @@ impl World<'_> {
             let Action::Buggify { per_million, .. } = state.fault.action else { return None };
             (now < state.until).then(|| (name, index, per_million.0, state.rng_for(mix(key, now))))
         });
-        CURRENT.set(Some(Hostless { in_force: in_force.collect(), reached: Vec::new() }));
+        CURRENT.set(Some(Hostless {
+            in_force: in_force.collect(),
+            reached: Vec::new(),
+            index: self.sites.index.clone(),
+        }));
     }
 
     /// Counts the sites that were reached since the last host call, unless the process is dead.
@@ -60,12 +70,17 @@ impl World<'_> {
     pub(super) fn collect_hostless(&mut self, node: NodeId, task: Task, is_alive: bool) {
         let take =
             |it: &mut Option<Hostless>| it.as_mut().map(|it| std::mem::take(&mut it.reached));
-        for (site, fired) in CURRENT.with_borrow_mut(take).filter(|_| is_alive).unwrap_or_default()
-        {
+        for (site, fired) in CURRENT.with_borrow_mut(take).unwrap_or_default() {
             match (site.kind, fired) {
-                (SiteKind::Probe, _) => self.hit_probe(site, node, task),
-                (_, Some(fault)) => self.took_effect(fault, || format!("{} fired", site.name)),
-                (_, None) => {}
+                (SiteKind::Probe, _) if is_alive => self.hit_probe(site, node, task),
+                (SiteKind::Probe, _) => {
+                    let probe = self.sites.index.number(site);
+                    self.sites.index.mark(probe, self.sites.probes[probe].hits > 0);
+                }
+                (_, Some(fault)) if is_alive => {
+                    self.took_effect(fault, || format!("{} fired", site.name))
+                }
+                _ => {}
             }
         }
     }

@@ -201,6 +201,7 @@ impl<'a> World<'a> {
         let has_spares =
             plan.faults.iter().any(|it| it.action.kind() == reprise_plan::FaultKind::Spare);
         let nodes = if has_spares { 16 } else { usize::from(first_replaced) };
+        let probe_marks = watcher.probe_marks();
         let mut world = World {
             plan,
             settings,
@@ -238,7 +239,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|fault| faults::FaultState::new(fault, catalog))
                 .collect(),
-            sites: sites::Sites::new(plan, catalog, machines.probes),
+            sites: sites::Sites::new(plan, catalog, machines.probes, probe_marks),
             foresight,
             damage: Vec::new(),
             survival: Survival::Everything,

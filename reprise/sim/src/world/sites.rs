@@ -6,14 +6,24 @@ use crate::digest::hash_bytes;
 use crate::luck::{Draws, Purpose};
 use reprise_host::{NodeId, Site, SiteKind, sites};
 use reprise_plan::{Action, Catalog, Effect, Plan, SiteInfo};
+use std::rc::Rc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub(crate) struct Sites {
+/// Gives each site its place in the catalog, and marks probes where a crash cannot lose them.
+#[derive(Clone)]
+pub(super) struct SiteIndex {
     /// The linker's table, which costs a check each time that it is asked for.
     table: &'static [Site],
     /// The system's further probes, which follow that table in `numbers`.
     more: &'static [Site],
     /// From the linker's order to the catalog's.
-    numbers: Vec<usize>,
+    numbers: Rc<[usize]>,
+    /// See [`reprise_plan::recorder::PROBE_MARKS`]. Empty if nobody would read them.
+    marks: &'static [AtomicU64],
+}
+
+pub(crate) struct Sites {
+    pub(super) index: SiteIndex,
     pub probes: Vec<Probe>,
     buggify: Vec<Buggify>,
     /// Whether the system has a site that is reached without a host.
@@ -34,8 +44,34 @@ struct Buggify {
     nodes: Vec<(Draws, Vec<usize>)>,
 }
 
+impl SiteIndex {
+    /// A site's place among those of its kind in the catalog.
+    #[inline]
+    pub fn number(&self, site: &'static Site) -> usize {
+        let further = || Some(self.table.len() + self.more.element_offset(site)?);
+        self.numbers[self.table.element_offset(site).or_else(further).expect("the site is known")]
+    }
+
+    #[inline]
+    pub fn mark(&self, probe: usize, is_reached: bool) {
+        if let Some(mark) = self.marks.get(probe) {
+            mark.store(is_reached.into(), Relaxed);
+        }
+    }
+}
+
 impl Sites {
-    pub fn new(plan: &Plan, catalog: &Catalog, more: &'static [Site]) -> Sites {
+    pub fn new(
+        plan: &Plan,
+        catalog: &Catalog,
+        more: &'static [Site],
+        probe_marks: &'static [AtomicU64],
+    ) -> Sites {
+        let marks = probe_marks.get(1..1 + catalog.probes.len());
+        if let Some(marks) = marks {
+            marks.iter().for_each(|mark| mark.store(0, Relaxed));
+            probe_marks[0].store(marks.len() as u64 + 1, Relaxed);
+        }
         let number = |site: &Site| match site.kind {
             SiteKind::Probe => site_number(&catalog.probes, site.name),
             SiteKind::Buggify => site_number(&catalog.buggify_sites, site.name),
@@ -52,20 +88,16 @@ impl Sites {
             }
         }
         Sites {
-            table: sites(),
-            more,
-            numbers: sites().iter().chain(more).map(number).collect(),
+            index: SiteIndex {
+                table: sites(),
+                more,
+                numbers: sites().iter().chain(more).map(number).collect(),
+                marks: marks.unwrap_or_default(),
+            },
             probes: catalog.probes.iter().map(probe).collect(),
             buggify,
             any_hostless: !reprise_host::private::HOSTLESS_SITES.is_empty(),
         }
-    }
-
-    /// A site's place among those of its kind in the catalog.
-    #[inline]
-    fn number(&self, site: &'static Site) -> usize {
-        let further = || Some(self.table.len() + self.more.element_offset(site)?);
-        self.numbers[self.table.element_offset(site).or_else(further).expect("the site is known")]
     }
 
     pub(super) fn enable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {
@@ -96,7 +128,8 @@ impl Sites {
 impl World<'_> {
     #[inline]
     pub(super) fn hit_probe(&mut self, site: &'static Site, node: NodeId, task: Task) {
-        let number = self.sites.number(site);
+        let number = self.sites.index.number(site);
+        self.sites.index.mark(number, true);
         let probe = &mut self.sites.probes[number];
         probe.hits = probe.hits.saturating_add(1);
         probe.last_hit = self.now;
@@ -112,7 +145,7 @@ impl World<'_> {
 
     #[inline]
     pub(super) fn reach_buggify(&mut self, site: &'static Site, node: NodeId) -> bool {
-        let number = self.sites.number(site);
+        let number = self.sites.index.number(site);
         let state = &mut self.sites.buggify[number];
         self.recorder.digest.add(!state.name_hash);
         let Some((draws, in_force)) = state.nodes.get_mut(node.index()) else { return false };

@@ -8,7 +8,7 @@ use super::process::Sink;
 use super::runner::{Attempt, FIRST, FRESH, SECOND, keep_being_killed};
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::{Request, Tracing};
-use reprise_plan::{FailureKind, Plan};
+use reprise_plan::{FailureKind, IgnoredSymptom, Plan, Violation};
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
@@ -136,7 +136,16 @@ impl Check<'_> {
             return Ok(run);
         }
         let alone = self.attempt(FRESH, Tracing::Off, &mut |_| Ok(()))?.run;
-        Ok(if alone.failure.is_some() { alone } else { run })
+        if alone.failure.is_some() {
+            return Ok(alone);
+        }
+        // Its ignored violations must be examined too, since they may be another bug's.
+        let outcome = alone.outcome.and_then(|mut outcome| {
+            let Violation { property, symptom, .. } = outcome.ignored.take()?;
+            outcome.also_ignored.insert(0, IgnoredSymptom { property, symptom });
+            Some(outcome)
+        });
+        Ok(Run { outcome, ..run })
     }
 
     /// Whether a run may have been stopped for its CPU time, at a place that no other run would repeat.

@@ -82,8 +82,12 @@ impl<'a> Input<'a> {
 pub struct Run {
     /// `None` for a pass.
     pub failure: Option<Failure>,
-    /// `None` if the run crashed, hung or was nondeterministic.
+    /// `None` if the run crashed, hung or was nondeterministic. An ignored mismatch has that of one of
+    /// its runs, if that met ignored violations too.
     pub outcome: Option<Outcome>,
+    /// If its process died, the places in the catalog of the probes that it had reached, if those are known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub probes_at_death: Option<Vec<usize>>,
     /// The hash of the run to its end, or to the start of the fatal handler.
     pub trace_hash: TraceHash,
     /// The number of events that the hash covers.

@@ -43,6 +43,13 @@ impl Recording {
         self.words(layout::TEXT_HASH, 1)[0]
     }
 
+    /// The places in the catalog of the probes that were reached, unless the run did not mark them.
+    pub fn probes(&self) -> Option<Vec<usize>> {
+        let count = self.words(layout::PROBE_MARKS, 1)[0].checked_sub(1)? as usize;
+        let marks = self.words(layout::PROBE_MARKS + 1, count.min(layout::PROBES_MAX));
+        Some((0..marks.len()).filter(|&probe| marks[probe] != 0).collect())
+    }
+
     /// The last handler started.
     pub fn last(&self) -> Option<HandlerInfo> {
         let cause = self.words(layout::CAUSE, 1)[0].checked_sub(1);

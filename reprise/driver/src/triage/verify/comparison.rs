@@ -7,7 +7,7 @@
 use super::{Counterexample, OtherBug, Source, Tally, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
-use crate::triage::failed_run::probes;
+use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::parallel::run_all;
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
@@ -149,8 +149,8 @@ impl<'a> Comparison<'a> {
 
     pub fn observe(&self, catalog: &Catalog, run: Run) -> Observed {
         let mut missing = Vec::new();
-        // A run that crashed does not report its probes, and an edit may have removed a probe.
-        if run.outcome.is_some() {
+        // An edit may have removed a probe.
+        if are_probes_known(&run) {
             let hit = probes(catalog, &run);
             let declared = catalog.probes.iter().map(|probe| &probe.name);
             let lacked =
@@ -253,13 +253,18 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    /// The original's property, if the edit has removed that.
+    /// The original's property, if the edit has removed that, or the assertion of that name.
     fn unchecked_property(&self) -> Option<String> {
         let original = self.original.as_ref().filter(|it| it.kind == FailureKind::Violation)?;
         let checks = |oracle: &dyn Oracle| {
-            oracle.catalog().properties.iter().any(|(name, _)| *name == original.property)
+            let Catalog { properties, assertions, .. } = oracle.catalog();
+            [
+                properties.iter().any(|(name, _)| *name == original.property),
+                assertions.contains(&original.property),
+            ]
         };
-        (checks(self.before?) && !checks(self.after)).then(|| original.property.clone())
+        let mut kinds = checks(self.before?).into_iter().zip(checks(self.after));
+        kinds.any(|(before, after)| before && !after).then(|| original.property.clone())
     }
 
     /// Two bugs that break one property are told apart by a feature of the original which many of

@@ -102,6 +102,26 @@ pub(super) async fn upload_lines(
     .await
 }
 
+pub(super) async fn add_comparison(
+    State(app): Shared,
+    User(user): User,
+    OfCampaign(id): OfCampaign<FarmId>,
+    message: Message,
+) -> Answer {
+    let compared = message.parse()?;
+    app.answer(&user.name.clone(), Queue::Write, move |db| {
+        db.add_comparison(&user, id, &compared).map(Json)
+    })
+    .await
+}
+
+pub(super) async fn own_latest_campaign(State(app): Shared, User(user): User) -> Answer {
+    app.answer(&user.name.clone(), Queue::Read, move |db| {
+        db.latest_campaign_of(&user.name).map(Json)
+    })
+    .await
+}
+
 pub(super) async fn list_campaigns(State(app): Shared, User(user): User) -> Answer {
     app.answer(&user.name, Queue::Read, |db| db.campaigns().map(Json)).await
 }

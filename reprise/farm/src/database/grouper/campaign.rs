@@ -6,7 +6,9 @@ use crate::api::Ending;
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::is_unfinished_run;
 use crate::database::{Database, Error};
-use reprise_campaign::{Analysis, Batch, EarlierFinding, Example, Finding, Grouping, Throttle};
+use reprise_campaign::{
+    Analysis, Batch, EarlierFinding, Example, Finding, Grouping, Throttle, keep_comparisons,
+};
 use reprise_driver::triage::{FailureType, FindingId, Signature};
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +23,8 @@ const TIME_IN_MEMORY_MIN: Duration = Duration::from_secs(30);
 
 pub(super) struct CampaignGrouper {
     grouping: Grouping,
+    /// Its findings from before a late failure, if they may have been compared with a base.
+    compared: Vec<Finding>,
     failure_types: Vec<KnownType>,
     plans: BTreeMap<Seed, Plan>,
     /// The seeds whose failures are nondeterminism.
@@ -48,7 +52,12 @@ impl CampaignGrouper {
     pub fn new(db: &Database, snapshot: &Snapshot) -> Result<CampaignGrouper, Error> {
         let earlier = db.pool.read(|sql| earlier_findings(sql, snapshot))?;
         let progress = &snapshot.progress;
+        let compared = match progress.reopened && progress.goal.base.is_some() {
+            true => db.pool.read(|sql| super::compared::listed(sql, snapshot.id))?,
+            false => Vec::new(),
+        };
         Ok(CampaignGrouper {
+            compared: compared.into_iter().map(|(finding, _)| finding).collect(),
             grouping: Grouping::new(progress.build.clone(), &progress.goal, earlier),
             failure_types: Vec::new(),
             plans: BTreeMap::new(),
@@ -185,6 +194,7 @@ impl CampaignGrouper {
             };
             let sort = || self.grouping.findings(plan_of);
             findings = self.publishing.run(eventful, rest, sort).transpose()?;
+            findings.iter_mut().for_each(|it| keep_comparisons(&self.compared, it));
             self.published = Some(Instant::now());
         }
         Ok(Conclusion { findings, to_shrink, is_final })

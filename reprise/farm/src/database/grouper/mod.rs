@@ -5,6 +5,7 @@
 //! a copy of the database, so another can take over by reading that again.
 
 mod campaign;
+mod compared;
 mod publish;
 
 pub(crate) use publish::from_gaps;

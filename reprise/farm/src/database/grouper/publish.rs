@@ -93,7 +93,8 @@ pub(super) fn publish(
     if is_final {
         drop_unwanted_diagrams(tx, id, &findings);
         compaction::compact(tx.sql, id, tx.campaigns[&id].last_serial(id))?;
-        let has_passed = findings.is_empty() && has_reached_its_goal(tx, id)?;
+        let has_passed =
+            findings.iter().all(|(it, _)| !it.counts()) && has_reached_its_goal(tx, id)?;
         let progress = tx.campaigns.row(id);
         (progress.finished, progress.claim, progress.has_passed) = (Some(tx.now), None, has_passed);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
@@ -102,7 +103,7 @@ pub(super) fn publish(
     Ok(())
 }
 
-/// Judges a campaign that has no finding, as its hunt will.
+/// Judges a campaign whose findings all have excuses, as its hunt will.
 fn has_reached_its_goal(tx: &mut Transaction<'_>, id: FarmId) -> Result<bool, Error> {
     let progress = &tx.campaigns[&id];
     if !matches!(progress.ending, Some(Ending::Complete | Ending::Limit)) {
@@ -146,7 +147,7 @@ fn drop_unwanted_diagrams(tx: &mut Transaction<'_>, id: FarmId, findings: &[(Fin
 }
 
 /// Puts a page where the findings from its place to `until` were.
-fn replace_findings(
+pub(super) fn replace_findings(
     tx: &mut Transaction<'_>,
     campaign: FarmId,
     (from, page): Page<'_>,

@@ -14,6 +14,14 @@ use std::collections::BTreeMap;
 const PLANS_PER_PAGE: u64 = 200;
 
 impl Database {
+    /// The latest campaign that a user has submitted, and not the farm for a branch that they follow.
+    pub fn latest_campaign_of(&self, owner: &str) -> Result<Option<Status>, Error> {
+        let query = "SELECT id FROM campaigns WHERE owner = $1 AND system <> ''
+                     AND key NOT LIKE 'standing/%' ORDER BY id DESC LIMIT 1";
+        self.pool
+            .read(|sql| sql.maybe(query, values![owner])?.map(|id| status(sql, id)).transpose())
+    }
+
     /// How a campaign stands.
     pub fn status(&self, id: FarmId) -> Result<Status, Error> {
         self.pool.ask(|sql| status(sql, id))

@@ -144,14 +144,7 @@ impl Branch {
             seeds: SeedRange::new(fastrand::u64(..1 << 63), u64::MAX).expect("it has some"),
             ..model
         };
-        // Only a client can work out what a build's declared bugs are to have ignored.
-        if goal.declared != latest.declared
-            && latest.base.is_none()
-            && read::progress(sql, head.campaign)?.corpus == corpus
-        {
-            (goal.declared, goal.ignore, goal.profile) =
-                (latest.declared, latest.ignore, latest.profile);
-        }
+        goal.move_to_build_of(&latest);
         let (branch, commit) = (self.name.clone(), head.commit.clone());
         Ok(Submission {
             key: Key(self.key(head.campaign)),

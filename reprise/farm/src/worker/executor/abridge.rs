@@ -1,7 +1,7 @@
 //! Cuts a failure to what a farm keeps, so that none is lost for its size. A replay shows all of it.
 
 use crate::api::{DEPTH_MAX, FAILURE_BYTES_MAX, FEATURES_MAX, PLAN_BYTES_MAX, Piece, is_shallow};
-use reprise_driver::triage::{FailureFeatures, FailureType};
+use reprise_driver::triage::{FailureFeatures, FailureType, Wording};
 use reprise_plan::Failure;
 use serde::Serialize;
 
@@ -10,6 +10,8 @@ const EVIDENCE_LINES_MAX: usize = 100;
 const LINE_BYTES_MAX: usize = 1000;
 /// A symptom that is cut is no longer the one that a local hunt has, so this is generous.
 const SYMPTOM_BYTES_MAX: usize = 32 << 10;
+/// Bugs are told apart by the words of a summary, and of the first line of evidence.
+const WORDING_BYTES_MAX: usize = 16 << 10;
 const EVENTS_MAX: usize = 1000;
 
 pub fn abridge(failure: &mut Failure) {
@@ -19,7 +21,12 @@ pub fn abridge(failure: &mut Failure) {
     failure.nodes.truncate(EVENTS_MAX);
     failure.events.truncate(EVENTS_MAX);
     let label = failure.handler.iter_mut().map(|handler| &mut handler.label);
-    for line in failure.evidence.iter_mut().chain([&mut failure.summary]).chain(label) {
+    let mut evidence = failure.evidence.iter_mut();
+    Wording::abridge(&mut failure.summary, LINE_BYTES_MAX, WORDING_BYTES_MAX);
+    if let Some(first) = evidence.next() {
+        first.truncate(first.floor_char_boundary(WORDING_BYTES_MAX));
+    }
+    for line in evidence.chain(label) {
         line.truncate(line.floor_char_boundary(LINE_BYTES_MAX));
     }
     // JSON takes six bytes for a control character. An example has a little besides its failure.
@@ -75,4 +82,18 @@ fn a_failure_of_any_size_is_cut_to_the_bounds_and_stays_apart_from_others() {
     assert_eq!(piece.check(), Ok(()));
     assert_eq!((piece.batch.failures.len(), piece.batch.examples.len()), (3, 3));
     assert_eq!(piece.batch.failures[0].1.failure_type.symptom, symptoms[0]);
+}
+
+#[test]
+fn a_summary_that_is_cut_keeps_the_words_that_tell_two_bugs_apart() {
+    use reprise_driver::triage::Difference;
+    let [whole, other] = ["lack a deposit", "count one transfer twice"].map(|reason| {
+        let summary = format!("The balances {:?} {reason}.", Vec::from_iter(0..50_000));
+        Failure::from(reprise_plan::Violation::new("safety", "wrong total", summary))
+    });
+    let mut cut = whole.clone();
+    abridge(&mut cut);
+    assert!(cut.summary.len() < 2 * LINE_BYTES_MAX);
+    assert_eq!(Difference::between(&cut, &whole), None);
+    assert_eq!(Difference::between(&cut, &other), Some(Difference::Wording));
 }

@@ -1,0 +1,66 @@
+//! Keeps what `hunt --base` has concluded of a campaign, which only its client can work out.
+
+use super::from_gaps;
+use super::publish::replace_findings;
+use crate::api::{Compared, FarmId, Role, TokenInfo};
+use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::{Database, Error, read, tracking};
+use reprise_campaign::{Finding, keep_comparisons};
+use reprise_plan::Seed;
+
+impl Database {
+    /// Takes in a conclusion about a campaign that has a base.
+    pub fn add_comparison(
+        &self,
+        caller: &TokenInfo,
+        id: FarmId,
+        compared: &Compared,
+    ) -> Result<(), Error> {
+        compared.check().map_err(Error::Invalid)?;
+        self.transaction_on(&[id], |tx| {
+            let progress = read::progress(tx.sql, id)?;
+            if progress.owner != caller.name && caller.role != Role::Admin {
+                let owner = progress.owner;
+                return Err(Error::Forbidden(format!("only {owner} or an admin may add to {id}")));
+            }
+            if progress.goal.base.is_none() || (progress.finished.is_none() && !progress.reopened) {
+                return Err(Error::Invalid(format!("{id} is no finished campaign with a base")));
+            }
+            match compared {
+                &Compared::Passed { failures }
+                    if progress.finished.is_some() && failures == progress.seeds_failed =>
+                {
+                    tx.campaigns.row(id).has_passed =
+                        listed(tx.sql, id)?.iter().all(|(it, _)| !it.counts());
+                }
+                Compared::Passed { .. } => {
+                    return Err(Error::Invalid(format!(
+                        "{id} has had a late failure, which was not compared; hunt again"
+                    )));
+                }
+                // Its grouper would write over this. The client tries again.
+                Compared::Finding(_) if progress.finished.is_none() => {
+                    return Err(Error::Unavailable(format!("{id} is being grouped again")));
+                }
+                Compared::Finding(finding) => {
+                    let mut findings = listed(tx.sql, id)?;
+                    keep_comparisons(std::slice::from_ref(finding), &mut findings);
+                    replace_findings(tx, id, (0, &findings), isize::MAX as usize);
+                    let progress = tx.campaigns.row(id);
+                    progress.has_passed &= !finding.counts();
+                    progress.findings = findings.len();
+                    progress.findings_shrunk = findings.iter().filter(|(it, _)| it.shrunk).count();
+                }
+            }
+            tracking::note_change(tx.sql, id, true);
+            Ok(())
+        })
+    }
+}
+
+/// A campaign's findings, each with its seeds.
+pub(super) fn listed(sql: &mut Sql, id: FarmId) -> Result<Vec<(Finding, Vec<Seed>)>, Error> {
+    let query = "SELECT finding, members FROM findings WHERE campaign = $1 ORDER BY place";
+    let rows = sql.rows(query, values![id])?.into_iter();
+    Ok(rows.map(|(Json(finding), Packed(gaps))| (finding, from_gaps(gaps))).collect())
+}
