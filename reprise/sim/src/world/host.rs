@@ -59,6 +59,9 @@ impl<'c, 'a> Context<'c, 'a> {
         self.settle(Boundary::End);
         let (now, node, world) = (self.world.now, self.node, &mut *self.world);
         world.running = None;
+        if world.sites.has_uncounted_marks {
+            world.sites.clear_uncounted_marks();
+        }
         world.suspend_hostless();
         let machine = &mut world.machines[node.index()];
         world.recorder.describe(|_| machine.mount.drive().instructions.tracing = None);
@@ -513,6 +516,8 @@ impl Instruments for Context<'_, '_> {
     fn probe(&mut self, site: &'static Site) {
         if self.step() {
             self.world.hit_probe(site, self.node, self.task);
+        } else {
+            self.world.sites.mark_uncounted(site);
         }
     }
 

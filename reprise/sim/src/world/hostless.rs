@@ -73,10 +73,7 @@ impl World<'_> {
         for (site, fired) in CURRENT.with_borrow_mut(take).unwrap_or_default() {
             match (site.kind, fired) {
                 (SiteKind::Probe, _) if is_alive => self.hit_probe(site, node, task),
-                (SiteKind::Probe, _) => {
-                    let probe = self.sites.index.number(site);
-                    self.sites.index.mark(probe, self.sites.probes[probe].hits > 0);
-                }
+                (SiteKind::Probe, _) => self.sites.mark_uncounted(site),
                 (_, Some(fault)) if is_alive => {
                     self.took_effect(fault, || format!("{} fired", site.name))
                 }

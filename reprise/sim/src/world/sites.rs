@@ -24,6 +24,8 @@ pub(super) struct SiteIndex {
 
 pub(crate) struct Sites {
     pub(super) index: SiteIndex,
+    /// Whether the running handler has marked a probe after a fault had killed its process.
+    pub(super) has_uncounted_marks: bool,
     pub probes: Vec<Probe>,
     buggify: Vec<Buggify>,
     /// Whether the system has a site that is reached without a host.
@@ -95,9 +97,26 @@ impl Sites {
                 marks: marks.unwrap_or_default(),
             },
             probes: catalog.probes.iter().map(probe).collect(),
+            has_uncounted_marks: false,
             buggify,
             any_hostless: !reprise_host::private::HOSTLESS_SITES.is_empty(),
         }
+    }
+
+    /// A killed handler runs to its end, and may yet crash for what it has reached.
+    #[cold]
+    pub(super) fn mark_uncounted(&mut self, site: &'static Site) {
+        self.index.mark(self.index.number(site), true);
+        self.has_uncounted_marks = true;
+    }
+
+    /// Once that handler has returned, it has had no effect.
+    #[cold]
+    pub(super) fn clear_uncounted_marks(&mut self) {
+        for (number, probe) in self.probes.iter().enumerate() {
+            self.index.mark(number, probe.hits > 0);
+        }
+        self.has_uncounted_marks = false;
     }
 
     pub(super) fn enable(&mut self, site: Option<usize>, node: NodeId, fault: usize) {
