@@ -4,7 +4,7 @@ use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
-use crate::ignored::{add_declared_bugs, add_to_goal, ignored_findings};
+use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
 use crate::profile::{self, ProfileChoice};
@@ -254,6 +254,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     }
     let loan = farm.as_ref().and_then(|it| it.borrow(&build, Some(&base), args.jobs, ALL_CORES));
     let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt)?;
+    farm.iter().try_for_each(|farm| farm.send_comparison(&state, last))?;
     conclude(last, Some((&named, &base)))
 }
 
@@ -264,7 +265,8 @@ fn corpus_directory(args: &Args, state: &State) -> PathBuf {
 fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {
     let (mut state, jobs) = (cx.state()?, args.jobs.count());
     let corpus = corpus_directory(args, &state);
-    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true };
+    let builds = &|id: &_| cx.earlier_build(id);
+    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true, builds };
 
     let interrupted = interrupted()?;
     state.heed(interrupted.clone());
@@ -308,6 +310,7 @@ fn submit<'a>(
     };
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;
+    farm.upload_earlier_builds(cx, &submission);
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
@@ -327,13 +330,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
     let mut goal = Goal {
-        seeds: args.seeds.map_or_else(fresh_seeds, Ok)?,
         named_seeds: args.seeds.is_some(),
-        ignored_by_profile: Profile::reporting(&profile).ignore,
         profile,
-        ignore: Vec::new(),
-        base: None,
-        declared: Vec::new(),
         mode: args.search.mode(args.seeds.is_some()),
         isolated: args.search.isolated,
         budget: args.budget,
@@ -342,9 +340,11 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         first: args.first,
         shrink: !args.no_shrink,
         recheck: true,
+        ..Goal::new(args.seeds.map_or_else(fresh_seeds, Ok)?)
     };
+    goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
     add_declared_bugs(&mut goal, &build, args.jobs)?;
-    add_to_goal(&mut goal, ignored_findings(cx, &to_ignore, &build, args.jobs)?)?;
+    goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }

@@ -8,12 +8,12 @@
 
 mod base;
 mod checkout;
+mod excuses;
 mod judge;
 mod outside;
 
 pub use base::Base;
 
-use crate::ignored::add_to_goal;
 use crate::jobs::Jobs;
 use anyhow::Result;
 use judge::Judge;
@@ -43,7 +43,7 @@ pub fn run(
         limits_shrinking: false,
         ..wanted.clone()
     };
-    let mut judge = Judge::new(state, [base, head], jobs, loan);
+    let mut judge = Judge::new(state, [base, head], wanted, jobs, loan);
     let (mut rounds, mut has_failed) = (Vec::new(), false);
     let mut left = [wanted.budget, wanted.time_limit];
     let last = loop {
@@ -62,7 +62,7 @@ pub fn run(
             break round;
         }
         rounds.push(round);
-        add_to_goal(&mut goal, inherited)?;
+        goal.ignore_too(inherited);
         goal.first = !has_failed && !is_spent && rounds.len() < ROUNDS_MAX;
         goal.recheck &= !has_rechecked_all(state, &report)?;
         goal.shrink &= !is_spent;

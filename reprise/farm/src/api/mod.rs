@@ -20,12 +20,15 @@
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
+//! | `POST /v1/campaigns/ID/compared` | its owner's | [`Compared`] | |
+//! | `GET /v1/own-latest-campaign` | user | | [`Status`], or null |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
 //! | `GET /v1/corpora/NAME/packed` | worker | | as [`News`]: its time in 8 bytes, and zstd |
 //! | `GET /v1/findings?FILTER` | user | | a [`Listing`] of [`TrackedFinding`]s, by a [`Filter`] |
 //! | `POST /v1/findings/ID` | user | [`FindingChange`] | [`TrackedFinding`]s |
 //! | `GET /v1/findings/ID/campaigns` | user | | the campaigns that a copy of it needs |
+//! | `GET /v1/findings/ID/occurrences` | user | | every campaign that has had it |
 //! | `POST /v1/unfollow?FILTER` | its follower's | | |
 //! | `POST /v1/loans` | any | [`LoanTerms`] | |
 //! | `POST /v1/loan` | the loan's key | an order, or a run | the other |
@@ -42,6 +45,7 @@ mod branch;
 mod campaign;
 pub(crate) mod chunk;
 mod client;
+mod compared;
 mod failure_name;
 mod lines;
 mod loan;
@@ -61,11 +65,13 @@ pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
 pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
+pub(crate) use campaign::whole_name;
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
 };
 pub use chunk::ChunkHash;
 pub use client::Client;
+pub use compared::Compared;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
 pub use lines::{Lines, Untested};
