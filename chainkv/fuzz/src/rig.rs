@@ -4,8 +4,8 @@ use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, LineageId, Message, NODES, Replica, Secrets, Settings};
 use reprise_host::{
-    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
-    TimerId, WallTime,
+    ConnId, CutOff, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node,
+    NodeId, Span, TimerId, WallTime,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -27,6 +27,7 @@ pub(crate) struct World {
     /// The node whose handler is running.
     node: usize,
     now: Span,
+    clocks_ahead: [Span; NODES],
     draws: u64,
     pub(crate) disks: [Arc<Memory>; NODES],
     timers: BTreeMap<(usize, u8), Span>,
@@ -51,6 +52,9 @@ struct Client {
     node: usize,
     peer: Option<NodeId>,
     output: Vec<u8>,
+    received_at: Span,
+    waits_since: Option<Span>,
+    cut_off_for: Option<CutOff>,
     is_watched: bool,
     is_paused: bool,
     is_closed: bool,
@@ -150,12 +154,20 @@ impl Rig {
 
     /// Returns whether the node took the bytes, which it does unless it has paused or closed.
     pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
-        let client = self.world.client(conn);
+        let (now, client) = (self.world.now, self.world.client(conn));
         let (node, is_read) = (client.node, !client.is_paused && !client.is_closed);
         if is_read {
+            (client.received_at, client.waits_since) = (now, None);
             self.handle(node, Event::Received { conn, bytes });
         }
         is_read
+    }
+
+    /// The same, but the node gets to the bytes only after it has attended to other things for so long.
+    pub fn send_unnoticed(&mut self, conn: ConnId, bytes: &[u8], span: Span) -> bool {
+        self.world.client(conn).waits_since = Some(self.world.now);
+        self.wait(span);
+        self.send(conn, bytes)
     }
 
     /// Takes what the node has written.
@@ -190,6 +202,12 @@ impl Rig {
             let node = self.world.client(conn).node;
             self.handle(node, Event::Closed(conn));
         }
+    }
+
+    /// Ends it as the host does.
+    pub fn cut_off_client(&mut self, conn: ConnId, why: CutOff) {
+        self.world.client(conn).cut_off_for = Some(why);
+        self.leave(conn);
     }
 
     /// One sample from node 0's metrics.
@@ -232,6 +250,18 @@ impl Rig {
     /// Has other clients' unread replies use up half of the room for output, or no longer.
     pub fn crowd_output(&mut self, is_crowded: bool) {
         self.world.is_short_of_unsent_room = is_crowded;
+    }
+
+    /// Sets how far a node's wall clock is ahead.
+    pub fn set_clock_ahead(&mut self, node: usize, by: Span) {
+        self.world.clocks_ahead[node] = by;
+    }
+
+    /// Lets time pass in which no node runs.
+    pub fn pause(&mut self, span: Span) {
+        let now = self.world.now + span;
+        self.world.timers.values_mut().for_each(|due| *due = now.max(*due));
+        self.world.now = now;
     }
 
     /// Lets time pass.
@@ -279,7 +309,7 @@ impl Host for World {
     }
 
     fn wall_time(&mut self) -> WallTime {
-        WallTime(self.now.as_micros() as i64)
+        WallTime((self.now + self.clocks_ahead[self.node]).as_micros() as i64)
     }
 
     fn random(&mut self) -> u64 {
@@ -374,6 +404,15 @@ impl Host for World {
 
     fn is_silent(&mut self, _: ConnId) -> bool {
         false
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        let (now, client) = (self.now, self.client(conn));
+        client.waits_since.unwrap_or(now).saturating_sub(client.received_at)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.client(conn).cut_off_for
     }
 
     fn is_delivering(&mut self) -> bool {

@@ -19,6 +19,15 @@ pub const UNREAD_TIMEOUT: Span = Span::secs(30);
 /// may be waiting for replies. One that ends later has given up, and its commands had better not run.
 pub const HALF_CLOSE_WITHIN: Span = Span::millis(250);
 
+/// Why a host has ended a client's connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum CutOff {
+    /// It took none of its output for [`UNREAD_TIMEOUT`].
+    Slow,
+    /// It had the most [unsent](Host::unsent) bytes when the room for them ran out.
+    Overload,
+}
+
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 ///
@@ -93,6 +102,14 @@ pub trait Host: Instruments {
 
     /// Whether a client has sent nothing yet, not even the start of a TLS handshake.
     fn is_silent(&mut self, conn: ConnId) -> bool;
+
+    /// How long a client is known to have sent nothing, since the node was last given its input or
+    /// let that in again. Unlike a difference of clock readings, it does not grow while input waits
+    /// for a node that is paused or busy.
+    fn silent_for(&mut self, conn: ConnId) -> Span;
+
+    /// While [`Event::Closed`](crate::Event::Closed) is handled, says why if that is the host's doing.
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff>;
 
     /// Closes a connection once its queued bytes are sent. No more events arrive for it.
     fn close(&mut self, conn: ConnId);

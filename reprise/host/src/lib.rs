@@ -26,8 +26,8 @@ pub mod wire;
 
 pub use disk::{Disk, DiskError, File};
 pub use host::{
-    HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX, UNREAD_TIMEOUT,
-    UNSENT_BYTES_MAX,
+    CutOff, HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX,
+    UNREAD_TIMEOUT, UNSENT_BYTES_MAX,
 };
 pub use machine::{
     Attributes, FileTree, Machine, Metadata, Party, Patches, PathError, SocketError, SocketId,

@@ -1,7 +1,7 @@
 //! Admission control: limits on the connections, memory and time that all clients together can use.
 
 use super::Gateway;
-use super::connection::{Connection, Eviction, Step};
+use super::connection::{Connection, Eviction, Room, Step};
 use crate::io::{Io, Timer};
 use crate::protocol::Protocol;
 use alloc::vec::Vec;
@@ -9,6 +9,9 @@ use reprise_host::{ConnId, Instant, Span};
 
 /// How long a client may take to log in, or to finish sending a request.
 const REQUEST_ARRIVAL_TIMEOUT: Span = Span::secs(30);
+
+/// If this long passes between two ticks, the node has stood still.
+const PAUSE: Span = Span::secs(2);
 
 /// The most connections that have yet to log in. This bounds their memory, which is left out of
 /// `client_bytes` so that they cannot take it from clients.
@@ -55,10 +58,13 @@ impl Gateway {
         }
     }
 
-    /// Whether to stop reading from clients that have unanswered commands. That is usually enough
-    /// to bound memory, so it begins well before [`Self::shed`] does.
-    pub(super) fn is_low_on_memory(&self) -> bool {
-        self.metrics.held_bytes > self.settings.client_bytes / 4
+    /// Pushing back is usually enough to bound memory, so it begins well before [`Self::shed`] does.
+    pub(super) fn room(&self) -> Room {
+        match self.metrics.held_bytes / (self.settings.client_bytes / 4) {
+            0 => Room::Ample,
+            1 | 2 => Room::Low,
+            _ => Room::Scarce,
+        }
     }
 
     /// Disconnects the clients with the most buffered input, until the rest fit. Waiting would not
@@ -76,8 +82,13 @@ impl Gateway {
 
     /// Attends to the clients whose time is up.
     pub(super) fn check_clients(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, now: Instant) {
-        let due = self.connections.iter().filter(|(_, connection)| connection.is_due(now));
-        for conn in due.map(|(&conn, _)| conn).collect::<Vec<_>>() {
+        if self.ticked_at.replace(now).is_some_and(|last| now.since(last) >= PAUSE) {
+            self.connections.values_mut().for_each(|connection| connection.restart_timeouts(now));
+        }
+        let is_due = |(&conn, connection): (&ConnId, &mut Connection)| {
+            (connection.tick_pressure() || connection.is_due(now)).then_some(conn)
+        };
+        for conn in self.connections.iter_mut().filter_map(is_due).collect::<Vec<_>>() {
             self.serve(io, protocol, conn, |_, _, _| {});
         }
         let is_slow = |(&conn, connection): (&ConnId, &mut Connection)| {
@@ -96,8 +107,6 @@ impl Gateway {
         step: Step,
         why: Eviction,
     ) {
-        let is_counted = self.connections[&conn].has_reached(Step::Refuse);
-        self.metrics.evictions[why as usize] += u64::from(!is_counted);
         self.serve(io, protocol, conn, |io, connection, _| {
             connection.end(step, why, io.host.now())
         });

@@ -23,7 +23,7 @@ pub(super) enum Failure {
 }
 
 impl Failure {
-    fn outcome(self) -> Outcome {
+    pub(super) fn outcome(self) -> Outcome {
         match self {
             Failure::Unavailable => Outcome::Unavailable,
             Failure::Unknown => Outcome::Unknown,
@@ -187,6 +187,9 @@ impl Gateway {
         let mut failures =
             Command::decode_all(commands).map(|it| if it.is_read() { for_reads } else { why });
         for source in sources {
+            if let Some(connection) = self.connections.get_mut(&source.conn) {
+                connection.fail_probe(for_reads);
+            }
             let own: Vec<Failure> = failures.by_ref().take(source.count as usize).collect();
             self.finish(io, protocol, source, |writer, _| {
                 own.iter().for_each(|it| writer.error(it))

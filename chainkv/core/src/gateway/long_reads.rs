@@ -66,6 +66,8 @@ impl Gateway {
         let (mut sources, mut untouched) = (core::mem::take(&mut in_flight.sources), Vec::new());
         let mut commands = Command::decode_all(in_flight.commands()).skip(executed as usize);
         let lanes = &mut self.paths[path.index()];
+        // A probe has no command to be left over.
+        let probes: Vec<_> = sources.extract_if(.., |source| source.count == 0).collect();
         for source in &mut sources {
             let done = executed.min(source.count);
             let first = source.first_command + u64::from(done);
@@ -87,6 +89,7 @@ impl Gateway {
         drop(commands);
         sources.retain(|source| source.count > 0);
         in_flight.sources = sources;
+        in_flight.sources.extend(probes);
         untouched.into_iter().rev().for_each(|batch| lanes.queue.push_front(batch));
     }
 }

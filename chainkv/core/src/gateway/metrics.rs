@@ -1,7 +1,7 @@
 //! What a node counts, and `GET /metrics`, which serves it in Prometheus's text format. HTTP
 //! requests come to the clients' port, and so share its TLS and its limits.
 
-use super::connection::Context;
+use super::connection::{Context, Eviction};
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -66,7 +66,7 @@ const EVICTIONS: [&str; 3] = ["full", "slow", "overload"];
 pub(crate) struct Metrics {
     /// By [`Outcome`].
     pub(super) commands: [u64; OUTCOMES.len()],
-    /// By [`Eviction`](super::connection::Eviction).
+    /// By [`Eviction`].
     pub(super) evictions: [u64; EVICTIONS.len()],
     pub(super) connections: u64,
     /// Clients' commands that have yet to be answered.
@@ -94,6 +94,13 @@ impl Histogram {
 }
 
 impl Metrics {
+    /// Counts a client that is sent away, unless that is for a stop or for a bad request.
+    pub(super) fn evicted(&mut self, why: Eviction) {
+        if let Some(count) = self.evictions.get_mut(why as usize) {
+            *count += 1;
+        }
+    }
+
     /// `status` is the node's own description, in `name:value` lines.
     pub(super) fn scrape(&mut self, status: &str, free_bytes: Option<u64>) -> String {
         let fields = || status.lines().filter_map(|line| line.split_once(':'));

@@ -35,7 +35,7 @@ use cursors::Cursors;
 use lanes::{Batch, Lanes, Path};
 use long_reads::Throttle;
 use metrics::Metrics;
-use reprise_host::{ConnId, Span, buggify, sometimes};
+use reprise_host::{ConnId, CutOff, Instant, Span, buggify, sometimes};
 use stop::Stop;
 
 pub(crate) struct Gateway {
@@ -61,6 +61,7 @@ pub(crate) struct Gateway {
     /// Numbers requests, so that they rise on every lane.
     requests: u64,
     output: Vec<u8>,
+    ticked_at: Option<Instant>,
     pub(crate) metrics: Metrics,
 }
 
@@ -85,13 +86,14 @@ impl Gateway {
             lineage: LineageId::default(),
             requests: 0,
             output: Vec::new(),
+            ticked_at: None,
             metrics: Metrics::default(),
         }
     }
 
     pub(crate) fn opened(&mut self, io: &mut Io<'_>, protocol: &mut Protocol, conn: ConnId) {
         if !self.make_room(io, protocol) {
-            self.metrics.evictions[Eviction::Full as usize] += 1;
+            self.metrics.evicted(Eviction::Full);
             io.host.write(conn, alloc::format!("-{}\r\n", Eviction::Full).as_bytes());
             io.host.close(conn);
         } else if self.is_draining() || buggify!(io.host, "client.refuse") {
@@ -114,8 +116,10 @@ impl Gateway {
         conn: ConnId,
         bytes: &[u8],
     ) {
-        let is_low = self.is_low_on_memory();
-        self.serve(io, protocol, conn, |io, connection, _| connection.receive(io, bytes, is_low));
+        let settings = self.settings;
+        self.serve(io, protocol, conn, |io, connection, _| {
+            connection.receive(io, &settings, bytes)
+        });
         self.shed(io, protocol);
     }
 
@@ -124,7 +128,13 @@ impl Gateway {
     }
 
     pub(crate) fn closed(&mut self, io: &mut Io<'_>, conn: ConnId) {
-        if self.forget(conn).is_some_and(|connection| connection.waiting.is_some()) {
+        let Some(connection) = self.forget(conn) else { return };
+        match io.host.why_cut_off(conn).filter(|_| connection.refused_for().is_none()) {
+            Some(CutOff::Slow) => self.metrics.evicted(Eviction::Slow),
+            Some(CutOff::Overload) => self.metrics.evicted(Eviction::Overload),
+            None => {}
+        }
+        if connection.waiting.is_some() {
             sometimes!(io.host, "client.left_while_waiting");
             for lanes in &mut self.paths {
                 lanes.queue.retain(|batch| batch.source.conn != conn);
@@ -152,19 +162,21 @@ impl Gateway {
         conn: ConnId,
         update: impl FnOnce(&mut Io<'_>, &mut Connection, &mut Vec<u8>),
     ) {
-        let is_low_on_memory = self.is_low_on_memory();
+        let (room, is_in_doubt) = (self.room(), self.abandoned.lane_of(conn).is_some());
         let Gateway { connections, settings, secrets, metrics, cursors, stop, output, .. } = self;
         let Some(connection) = connections.get_mut(&conn) else { return };
-        let held_before = connection.held_bytes();
+        let (held_before, was_refused) =
+            (connection.held_bytes(), connection.refused_for().is_some());
         output.clear();
         update(io, connection, output);
         let unsent = io.host.unsent(conn);
-        connection.look_for_boundary(unsent, || io.host.now());
+        connection.look_for_boundary(io.host, unsent);
         connection.check_clogged(io, settings, unsent.saturating_add(output.len()));
         if let Some(batch) = connection.unpause(io, settings) {
             enqueue(&mut self.paths, connection, batch);
         }
-        let context = &mut Context { protocol, settings, secrets, metrics, cursors, stop };
+        let context =
+            &mut Context { protocol, settings, secrets, metrics, cursors, stop, is_in_doubt };
         let was_deferred = connection.is_deferred;
         if connection.waiting.is_none()
             && !was_deferred
@@ -190,12 +202,15 @@ impl Gateway {
         if !connection.is_anonymous() {
             self.anonymous.remove(conn);
         }
+        if let Some(why) = connection.refused_for().filter(|_| !was_refused) {
+            metrics.evicted(why);
+        }
         metrics.held_bytes = metrics.held_bytes - held_before + connection.held_bytes();
         if connection.is_over(unsent, || io.host.now()) {
             self.forget(conn);
             return io.host.close(conn);
         }
-        connection.push_back(io, is_low_on_memory);
+        connection.push_back(io, settings, room);
         io.host.set_answering(conn, connection.is_held_up());
         if let (unsent @ 1.., true) =
             (unsent.saturating_add(output.len()), connection.awaits_drain())

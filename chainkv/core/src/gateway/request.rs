@@ -146,6 +146,15 @@ pub(super) fn interpret<'a>(
     local_command(keyword, arguments)?.map(Request::Local).ok_or_else(unknown)
 }
 
+/// Whether a transaction is open after this request, given whether one was before.
+pub(super) fn is_in_transaction_after(words: &[&[u8]], was_open: bool) -> bool {
+    match words.split_first().map(|(name, arguments)| interpret(name, arguments, false)) {
+        Some(Ok(Request::Local(Local::Multi(_)))) => true,
+        Some(Ok(Request::Local(Local::Exec | Local::Discard | Local::Quit))) => false,
+        _ => was_open,
+    }
+}
+
 fn data_command<'a>(
     name: &[u8],
     arguments: &[&'a [u8]],

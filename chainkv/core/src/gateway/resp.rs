@@ -10,7 +10,8 @@ use smallvec::SmallVec;
 
 /// The most bytes in one request.
 pub(super) const REQUEST_BYTES_MAX: usize = 1 << 20;
-const WORDS_MAX: usize = 1 << 14;
+/// More words than this cannot fit, even if all are empty.
+const WORDS_MAX: usize = REQUEST_BYTES_MAX / b"$0\r\n\r\n".len();
 
 /// A request's words. Few have more than fit without an allocation.
 pub(super) type Words<'a> = SmallVec<[&'a [u8]; 10]>;
@@ -20,9 +21,7 @@ pub(super) type Words<'a> = SmallVec<[&'a [u8]; 10]>;
 pub(super) enum Malformed {
     #[error("ERR Protocol error: expected a list of bulk strings")]
     Syntax,
-    #[error(
-        "ERR Protocol error: a request may have {REQUEST_BYTES_MAX} bytes and {WORDS_MAX} words"
-    )]
+    #[error("ERR Protocol error: a request may have {REQUEST_BYTES_MAX} bytes")]
     TooLarge,
     #[error("ERR Protocol error: inline commands cannot have quotes; send a list of bulk strings")]
     Quoted,
@@ -70,6 +69,42 @@ fn parse_list<'a>(input: &'a [u8], words: &mut Words<'a>) -> Result<Option<&'a [
         words.push(word);
     }
     Ok(Some(rest))
+}
+
+/// What has yet to arrive of a list that is [too large](Malformed::TooLarge). It is passed over as
+/// it comes, to find the requests behind it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Oversized {
+    /// Of the present word, with the end of its line.
+    bytes: usize,
+    words: usize,
+}
+
+impl Oversized {
+    /// Moves past a list's first line, if `input` begins with one.
+    pub(super) fn begin(input: &mut &[u8]) -> Option<Oversized> {
+        let (words, rest) = length(input, b'*', u32::MAX as usize).ok()??;
+        *input = rest;
+        Some(Oversized { bytes: 0, words })
+    }
+
+    /// Moves past as much as `input` has, and gives whether that was all.
+    pub(super) fn skip(&mut self, input: &mut &[u8]) -> Result<bool, Malformed> {
+        loop {
+            let skipped = self.bytes.min(input.len());
+            (self.bytes, *input) = (self.bytes - skipped, &input[skipped..]);
+            if self.bytes > 0 || self.words == 0 {
+                return Ok(self.bytes == 0);
+            }
+            match length(input, b'$', u32::MAX as usize)? {
+                Some((size, rest)) => {
+                    (self.bytes, self.words, *input) = (size + 2, self.words - 1, rest)
+                }
+                None if input.len() >= REQUEST_BYTES_MAX => return Err(Malformed::Syntax),
+                None => return Ok(false),
+            }
+        }
+    }
 }
 
 /// A line such as `$12`, and what follows it.

@@ -82,11 +82,20 @@ impl Transaction {
         self.commands.capacity()
     }
 
+    /// Whether `EXEC` would succeed with nothing to do.
+    pub(super) fn is_empty(&self) -> bool {
+        !self.spoiled && self.commands.is_empty() && !self.has_id()
+    }
+
+    pub(super) fn will_read(&self) -> bool {
+        !self.spoiled && self.has_reads
+    }
+
     /// Adds it to an empty batch, unless it has nothing to do.
     pub(super) fn end(&self, mut batch: Batch) -> Result<Option<Batch>, BadTransaction> {
         if self.spoiled {
             return Err(BadTransaction::Spoiled);
-        } else if self.commands.is_empty() && !self.has_id() {
+        } else if self.is_empty() {
             return Ok(None);
         }
         batch.add(&Command::Transaction { id: self.id.as_deref(), commands: &self.commands });

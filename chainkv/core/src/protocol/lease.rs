@@ -125,6 +125,11 @@ impl Lease {
         self.granted.err()
     }
 
+    /// Whether there was one then, and it has not run out by `now`.
+    pub(super) fn lasts_until(&self, now: Instant) -> bool {
+        self.granted.is_ok_and(|granted| now.since(granted.monotonic) < LEASE)
+    }
+
     /// Whether the lease holds at `now`. Once it has not, only a new round brings it back.
     pub(super) fn check(&mut self, now: ClockReading) -> Result<(), Refusal> {
         now.within_lease_of(self.granted?).inspect_err(|&why| self.granted = Err(why))

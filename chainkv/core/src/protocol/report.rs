@@ -66,8 +66,8 @@ impl Protocol {
         let role = Role::ALL.into_iter().find(|&(role, _)| self.has_role(role));
         let chain = self.membership.as_ref().map(|member| member.chain.to_string());
         let tail = self.membership.as_ref().filter(|member| member.downstream.is_none());
-        let has_lease = tail.is_some_and(|tail| tail.lease.refusal().is_none());
         let now = self.health.ticked_at();
+        let has_lease = tail.is_some_and(|tail| tail.lease.lasts_until(now));
         let (rebuild_bytes, rebuild_total_bytes) = self.catch_up.snapshot.progress();
         let peers = self.health.peers.heard(now).map(|(node, peer)| (node, peer.slow));
         let slow = peers.chain([(self.me.node, self.health.slow())]);

@@ -71,6 +71,17 @@ fn the_slow_are_sent_away_and_the_idle_are_not() {
 }
 
 #[test]
+fn a_client_is_not_slow_because_its_node_stood_still() {
+    let mut rig = usual();
+    let conn = rig.log_in();
+    rig.send(conn, b"PI");
+    rig.wait(Span::secs(1));
+    rig.pause(Span::secs(40));
+    rig.wait(Span::ZERO);
+    assert_eq!(rig.ask(conn, "NG\n"), "+PONG\r\n");
+}
+
+#[test]
 fn only_unauthenticated_connections_are_closed_to_make_room() {
     let mut rig = Rig::serving(Settings { connections_max: 2, ..Settings::default() });
     let [first, unauthenticated, second] = [rig.log_in(), rig.connect(), rig.log_in()];

@@ -3,10 +3,12 @@
 mod backups;
 mod clients;
 mod formats;
+mod long_pipelines;
 mod long_values;
 mod mutations;
 mod old_formats;
 mod peers;
+mod preconditions;
 mod retries;
 mod rot;
 mod scans;

@@ -2,7 +2,7 @@
 
 use chainkv_core::Settings;
 use chainkv_fuzz::Rig;
-use reprise_host::Span;
+use reprise_host::{ConnId, Span};
 
 #[test]
 fn a_stop_without_a_chain_answers_what_waits_and_is_over_after_five_seconds() {
@@ -102,4 +102,56 @@ fn a_shared_connection_that_always_has_commands_waiting_does_not_delay_a_stop() 
         waiting -= rig.ask(conn, "").matches(':').count();
     }
     assert!(rig.has_stopped());
+}
+
+/// Repeats a transaction until it is closed, awaiting each reply. Gives the command that got none.
+fn closed_at<'a>(rig: &mut Rig, conn: ConnId, commands: &[&'a str]) -> &'a str {
+    let is_unanswered = |command: &&&str| {
+        rig.send(conn, command.as_bytes());
+        loop {
+            rig.wait(Span::millis(10));
+            if !rig.ask(conn, "").is_empty() {
+                return false;
+            } else if rig.is_closed(conn) {
+                return true;
+            }
+        }
+    };
+    commands.iter().cycle().find(is_unanswered).unwrap()
+}
+
+#[test]
+fn a_client_that_awaits_each_command_is_soon_closed_between_two_transactions() {
+    let long = format!("SET note {}\n", "v".repeat(1_000));
+    for body in [&["DECR from\n", "INCR to\n"][..], &["INCR to\n"], &[&long]] {
+        let mut rig = Rig::serving(Settings::default());
+        let (conn, commands) = (rig.log_in(), [&["MULTI\n"], body, &["EXEC\n"]].concat());
+        rig.begin_stop();
+        assert_eq!(closed_at(&mut rig, conn, &commands), "MULTI\n");
+        rig.wait(Span::millis(250));
+        assert!(rig.has_stopped());
+    }
+}
+
+#[test]
+fn a_transaction_that_outlasts_a_stop_is_refused_up_to_its_end() {
+    let mut rig = Rig::serving(Settings::default());
+    let conn = rig.log_in();
+    rig.ask(conn, "MULTI\n");
+    rig.begin_stop();
+    rig.wait(Span::millis(8_800));
+    for command in ["DECR a\n", "INCR b\n", "DECR c\n", "INCR d\n", "EXEC\n"] {
+        assert!(rig.ask(conn, command).starts_with("-UNAVAILABLE"), "{command}");
+    }
+}
+
+#[test]
+fn input_that_waits_for_a_stopping_node_is_not_taken_for_silence() {
+    let mut rig = Rig::serving(Settings::default());
+    let (conn, packet) = (rig.log_in(), "INCR count\n".repeat(100));
+    rig.begin_stop();
+    for number in 0..10 {
+        assert!(rig.send_unnoticed(conn, packet.as_bytes(), Span::millis(500)), "packet {number}");
+        rig.hear(conn);
+    }
 }

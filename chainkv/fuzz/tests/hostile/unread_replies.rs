@@ -2,7 +2,7 @@
 
 use chainkv_core::Settings;
 use chainkv_fuzz::Rig;
-use reprise_host::{ConnId, Span};
+use reprise_host::{ConnId, CutOff, Span};
 
 const VALUE_BYTES: usize = 60_000;
 
@@ -118,4 +118,18 @@ fn a_fast_reader_is_not_slowed_by_others_that_leave_replies_unread() {
     let (mut rig, conn) = crowded_pipeline(200);
     let replies = read_every(&mut rig, conn, Span::millis(1), 1_000);
     assert!(replies == 202, "it was held up, and had {replies} replies in a second");
+}
+
+#[test]
+fn metrics_count_refusals_and_each_client_that_is_sent_away_once() {
+    let (mut rig, conn, _) = refused_pipeline();
+    let refusals = (rig.ask(conn, "") + &rig.ask(conn, "")).matches("-UNAVAILABLE").count();
+    assert!(refusals > 0);
+    assert_eq!(rig.metric(r#"commands_total{outcome="unavailable"}"#), refusals as u64);
+    let (slow, greedy) = (rig.log_in(), rig.log_in());
+    rig.cut_off_client(conn, CutOff::Slow);
+    rig.cut_off_client(slow, CutOff::Slow);
+    rig.cut_off_client(greedy, CutOff::Overload);
+    assert_eq!(rig.metric(r#"evictions_total{reason="slow"}"#), 1);
+    assert_eq!(rig.metric(r#"evictions_total{reason="overload"}"#), 2);
 }

@@ -1,6 +1,6 @@
 //! Clients that send a whole pipeline before they read any of it, as redis-py does.
 
-use crate::harness::{Cluster, free_ports, read, signal};
+use crate::harness::{Cluster, eventually, free_ports, read, signal};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Write};
 use std::net::{Shutdown, TcpStream};
@@ -85,6 +85,28 @@ fn a_client_that_half_closes_behind_its_commands_gets_their_replies() {
     signal(node, Signal::CONT);
     let replies = std::io::read_to_string(client).unwrap();
     assert_eq!(replies, ":1\r\n+PONG\r\n:2\r\n+PONG\r\n$1\r\n2\r\n");
+}
+
+#[test]
+fn a_half_close_is_not_late_because_the_node_was_paused() {
+    let cluster = Cluster::serving_with(free_ports(5), &["--set=request_timeout_ms=60000"]);
+    let node = cluster.pids()[2];
+    eventually("this thread is quick enough to half-close in time", || {
+        cluster.await_full_chain();
+        let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+        let began = std::time::Instant::now();
+        client.write_all("GET none\nPING\n".repeat(1_000).as_bytes()).unwrap();
+        client.peek(&mut [0]).unwrap();
+        signal(node, Signal::STOP);
+        std::thread::sleep(Duration::from_millis(10));
+        client.shutdown(Shutdown::Write).unwrap();
+        let is_prompt = began.elapsed() < Duration::from_millis(200);
+        std::thread::sleep(Duration::from_millis(300));
+        signal(node, Signal::CONT);
+        let pongs = std::io::read_to_string(client).unwrap().matches("+PONG").count();
+        assert!(pongs == 1_000 || !is_prompt, "only {pongs} came");
+        is_prompt
+    });
 }
 
 #[test]

@@ -25,6 +25,24 @@ fn a_planned_stop_waits_for_one_long_batch_of_reads() {
     stop_during(cluster, &format!("INCR begun\n{}INCR ended\n", "GET long\n".repeat(200)), 200);
 }
 
+/// All the replies fit in the node's kernel, which drops them if more input comes after the exit.
+#[test]
+fn a_planned_stop_waits_for_replies_that_its_kernel_holds() {
+    let cluster = Cluster::serving_with(free_ports(5), &["--set=request_timeout_ms=30000"]);
+    cluster.await_full_chain();
+    assert_eq!(redis(cluster.port, &format!("SET long {}", "v".repeat(65_536))), "OK");
+    let mut client = TcpStream::connect(("127.0.0.1", cluster.port + 2)).unwrap();
+    client.write_all(format!("{}INCR paid\n", "GET long\n".repeat(8)).as_bytes()).unwrap();
+    eventually("the pipeline has run", || read(cluster.port, "GET paid") == "1");
+    signal(cluster.pids()[2], Signal::TERM);
+    // Longer than a closed connection is kept that is owed nothing.
+    std::thread::sleep(Duration::from_secs(5));
+
+    client.write_all(b"PING\n").unwrap();
+    let replies = std::io::read_to_string(client).unwrap();
+    assert!(replies.matches("$65536").count() == 8 && replies.contains(":1\r\n"));
+}
+
 /// Stops a node once the pipeline has counted `begun`, and only later reads the replies.
 fn stop_during(cluster: Cluster, pipeline: &str, reads: usize) {
     cluster.await_full_chain();

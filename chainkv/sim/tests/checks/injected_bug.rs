@@ -4,9 +4,9 @@ use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
 use reprise::plan::{PlanError, Violation};
 use reprise::{
-    ClientEvent, Clients, ConnId, Damage, Disk, Errand, Event, File, Host, Inspector, Instant,
-    Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step, Survival,
-    System, TimerId, Tool, WallTime,
+    ClientEvent, Clients, ConnId, CutOff, Damage, Disk, Errand, Event, File, Host, Inspector,
+    Instant, Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step,
+    Survival, System, TimerId, Tool, WallTime,
 };
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -335,6 +335,14 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
 
     fn is_silent(&mut self, conn: ConnId) -> bool {
         self.host.is_silent(conn)
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.host.silent_for(conn)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.host.why_cut_off(conn)
     }
 
     fn is_delivering(&mut self) -> bool {

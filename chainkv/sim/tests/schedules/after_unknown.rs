@@ -3,6 +3,9 @@
 use crate::lab::{ALL, Lab};
 use reprise::test::{Connection, Span};
 
+/// A stray `EXEC` ends a batch, and is answered without waiting since it fails.
+const STRAY_EXEC: &str = "-ERR EXEC or DISCARD without MULTI";
+
 /// A connection whose write has just got `UNKNOWN`, and whose read comes next. Writes through its
 /// node are still being lost, while reads through it work.
 fn after_unknown() -> (Lab, Connection) {
@@ -10,11 +13,11 @@ fn after_unknown() -> (Lab, Connection) {
     let node = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
     lab.set(node, "key", "0");
     lab.lose(|_, _, kind| kind == "submit");
-    let conn = lab.send(node, "SET key 1\r\nPING\r\nGET key");
+    let conn = lab.send(node, "SET key 1\r\nEXEC\r\nGET key");
     lab.until(|lab| lab.reply(conn).is_some());
     assert_eq!(lab.get(node, "key"), "0");
     lab.wait(Span::secs(1));
-    assert_eq!(lab.reply(conn).unwrap(), "+PONG");
+    assert_eq!(lab.reply(conn).unwrap(), STRAY_EXEC);
     (lab, conn)
 }
 
@@ -38,9 +41,9 @@ fn the_hold_ends_although_no_client_writes() {
 fn the_hold_outlasts_the_empty_request() {
     let (mut lab, _) = after_unknown();
     let node = ALL.into_iter().find(|&it| lab.field(it, "role") == "middle").unwrap();
-    let conn = lab.send(node, "SET key 1\r\nPING\r\nGET key\r\nPING\r\nGET key");
+    let conn = lab.send(node, "SET key 1\r\nEXEC\r\nGET key\r\nEXEC\r\nGET key");
     lab.wait(Span::secs(11));
-    assert_eq!(lab.reply(conn).unwrap(), "+PONG");
+    assert_eq!(lab.reply(conn).unwrap(), STRAY_EXEC);
     lab.lose(|_, _, _| false);
     lab.wait(Span::secs(1));
     assert_eq!(lab.reply(conn).unwrap(), "0");
@@ -63,10 +66,10 @@ fn entries_after_unknown(commands: &str) -> (String, u64) {
 
 #[test]
 fn an_idle_connection_costs_no_entry() {
-    assert_eq!(entries_after_unknown("SET key 1\r\nPING"), ("+PONG".into(), 0));
+    assert_eq!(entries_after_unknown("SET key 1\r\nEXEC"), (STRAY_EXEC.into(), 0));
 }
 
 #[test]
 fn a_held_write_waits_for_no_other_request() {
-    assert_eq!(entries_after_unknown("SET key 1\r\nPING\r\nSET key 2"), ("+OK".into(), 1));
+    assert_eq!(entries_after_unknown("SET key 1\r\nEXEC\r\nSET key 2"), ("+OK".into(), 1));
 }

@@ -1,13 +1,15 @@
 //! Connections with clients, and streams opened with `Host::connect`. Buffers and timeouts bound
 //! the memory that a peer or client which does not read can use.
 
+use crate::os::attention::Attention;
 use crate::os::descriptors::Descriptors;
 use crate::os::log::Log;
 use crate::os::peers::{Outbound, PeerStream};
 use crate::os::socket::{Listener, Source, Stream};
 use crate::os::{Setup, Tls, clock};
 use crate::{
-    ConnId, Event, HALF_CLOSE_WITHIN, Instant, NodeId, Span, UNREAD_TIMEOUT, UNSENT_BYTES_MAX,
+    ConnId, CutOff, Event, HALF_CLOSE_WITHIN, Instant, NodeId, Span, UNREAD_TIMEOUT,
+    UNSENT_BYTES_MAX,
 };
 use bytes::BytesMut;
 use mio::{Interest, Registry};
@@ -21,14 +23,17 @@ const PAUSE_BYTES: usize = 16 << 20;
 /// The kernel reports room only once a third of its buffer is free, which may be a megabyte. Until
 /// then a slow reader would look like one that is stuck, so waiting output is also tried this often.
 const RETRY_GAP: Span = Span::millis(100);
-/// How long the input of a closed connection is drained. Closing a socket that has unread input
-/// resets it, and the client could lose the last reply.
+/// How long a closed connection is kept once all has been delivered, and nothing more comes. Input
+/// for a socket that is gone draws a reset, and the client could lose the last replies.
 const LINGER: Span = Span::secs(2);
 /// Beyond this many connections that are being drained, each newcomer displaces one.
 const LINGERING_MAX: usize = 4096;
+/// It takes the place of one that is owed nothing, if there is any among this many of the oldest.
+const DISPLACED_AMONG: usize = 16;
 /// The silence after which the kernel checks that a client's machine is still there.
 const KEEPALIVE: Duration = Duration::from_secs(60);
 
+/// Its times are by [`Attention`].
 struct Client {
     stream: Stream,
     /// The node at the other end, unless that is a client.
@@ -42,17 +47,19 @@ struct Client {
     progress_at: Instant,
     /// When input last arrived, or was let in again.
     received_at: Instant,
-    /// The end of input was already waiting behind the last of it.
-    came_with_end: bool,
+    /// While input waits, when the socket was last found without any.
+    empty_at: Instant,
     /// The node wants input.
     reading: bool,
     /// The node owes it replies.
     answering: bool,
     /// The node has closed it, but its remaining output must still be sent.
     closed: bool,
-    /// Since then it has been slow to read, or has sent more. So the kernel may still hold replies,
-    /// which it would drop if more came once the socket is gone.
+    /// Since then it has been slow to read, or has sent more. So it may not have read its replies
+    /// even when its machine has them all.
     is_behind: bool,
+    /// What the kernel had yet to deliver, at the last look since then.
+    in_kernel: usize,
     /// Without this it has no reply to lose, like a connection that was turned away.
     was_answered: bool,
     is_silent: bool,
@@ -63,6 +70,40 @@ impl Client {
     /// Whether it is a client that was closed in its handshake, and may yet finish that to hear why.
     fn is_turned_away(&self) -> bool {
         self.closed && self.peer.is_none() && self.stream.is_handshaking()
+    }
+
+    /// `polled_at` is when the kernel last reported on all sockets.
+    fn silent_for(&self, polled_at: Instant) -> Span {
+        (if self.stream.readable { self.empty_at } else { polled_at }).since(self.received_at)
+    }
+
+    /// Notes how far the kernel has got with a closed connection's output.
+    fn follow_delivery(&mut self, now: Instant) {
+        if self.closed && self.was_answered && self.output.is_empty() {
+            let in_kernel = self.stream.unacknowledged().saturating_sub(1);
+            self.is_behind |= in_kernel > 0;
+            if std::mem::replace(&mut self.in_kernel, in_kernel) != in_kernel {
+                self.progress_at = now;
+            }
+        }
+    }
+
+    fn is_delivering(&mut self, now: Instant) -> bool {
+        self.follow_delivery(now);
+        self.closed && !self.is_turned_away() && (self.is_behind || !self.output.is_empty())
+    }
+
+    fn is_overdue(&mut self, now: Instant) -> bool {
+        let is_delivering = self.is_delivering(now);
+        let stood_for = now.since(self.progress_at);
+        if !self.closed {
+            // A peer may stop reading for as long as it needs to.
+            let may_wait = self.peer.is_some() && !self.stream.is_handshaking();
+            return !self.output.is_empty() && !may_wait && stood_for > UNREAD_TIMEOUT;
+        }
+        let is_in_use =
+            !self.output.is_empty() || self.in_kernel > 0 || now.since(self.received_at) <= LINGER;
+        stood_for > if is_delivering && is_in_use { UNREAD_TIMEOUT } else { LINGER }
     }
 
     fn has_drained(&self) -> bool {
@@ -93,9 +134,14 @@ pub struct Clients {
     /// Connections that may have output to send.
     to_flush: BTreeSet<ConnId>,
     /// Connections that broke, of which the node has yet to hear.
-    broken: BTreeSet<ConnId>,
+    broken: BTreeMap<ConnId, Option<CutOff>>,
+    /// The last of which it has heard.
+    reported: Option<(ConnId, Option<CutOff>)>,
     /// Closed connections that have nothing left to send, or were turned away in their handshake.
     lingering: BTreeSet<ConnId>,
+    attention: Attention,
+    /// When the kernel last reported on all sockets.
+    polled_at: Instant,
     retried_at: Instant,
     output_bytes: usize,
     pub output_bytes_max: usize,
@@ -103,6 +149,7 @@ pub struct Clients {
 
 impl Clients {
     pub fn new(listener: Listener, setup: &Setup, log: Log) -> Clients {
+        let now = clock::now();
         Clients {
             listener,
             is_accepting: true,
@@ -114,9 +161,12 @@ impl Clients {
             to_read: BTreeSet::new(),
             round: BTreeSet::new(),
             to_flush: BTreeSet::new(),
-            broken: BTreeSet::new(),
+            broken: BTreeMap::new(),
+            reported: None,
             lingering: BTreeSet::new(),
-            retried_at: clock::now(),
+            attention: Attention::new(now),
+            polled_at: now,
+            retried_at: now,
             output_bytes: 0,
             output_bytes_max: UNSENT_BYTES_MAX,
         }
@@ -124,12 +174,27 @@ impl Clients {
 
     pub fn note(&mut self, conn: ConnId, event: &mio::event::Event) {
         let Some(client) = self.open.get_mut(&conn) else { return };
+        if !client.stream.readable {
+            client.empty_at = self.polled_at;
+        }
         client.stream.note(event);
         client.is_silent &= !client.stream.readable;
         self.to_read.insert(conn);
         if !client.output.is_empty() {
             self.to_flush.insert(conn);
         }
+    }
+
+    /// Follows the events of a poll that `began` then. Unless it `is_complete`, more are waiting.
+    pub fn polled(&mut self, began: Instant, is_complete: bool) {
+        self.attention.turn(began);
+        if is_complete {
+            self.polled_at = self.attention.turned_at();
+        }
+    }
+
+    fn now(&self) -> Instant {
+        self.attention.at(clock::now())
     }
 
     /// Whether there is work that no readiness event will announce.
@@ -144,7 +209,11 @@ impl Clients {
             return None;
         }
         if self.open.len() >= self.open_max || self.lingering.len() >= LINGERING_MAX {
-            self.remove(*self.lingering.first()?);
+            let now = self.now();
+            let done = self.lingering.iter().take(DISPLACED_AMONG).find(|&conn| {
+                self.open.get_mut(conn).is_some_and(|client| !client.is_delivering(now))
+            });
+            self.remove(*done.or(self.lingering.first())?, None);
         }
         let conn = self.next;
         let mut stream = self.listener.accept(registry, Source::Client(conn.0))?;
@@ -162,7 +231,7 @@ impl Clients {
             }
             Err(_) => {
                 self.next.0 += 1;
-                self.broken.insert(conn);
+                self.broken.insert(conn, None);
             }
         }
         conn
@@ -186,8 +255,12 @@ impl Clients {
         self.open.get(&conn).is_some_and(|client| client.is_silent)
     }
 
+    pub fn silent_for(&self, conn: ConnId) -> Span {
+        self.open.get(&conn).map_or(Span::ZERO, |client| client.silent_for(self.polled_at))
+    }
+
     fn insert(&mut self, stream: Stream, peer: Option<NodeId>, early_input: BytesMut) -> ConnId {
-        let conn = self.next;
+        let (conn, now) = (self.next, self.now());
         // If this fails, a vanished client merely keeps its slot for longer.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE);
         let _ = SockRef::from(&stream.socket).set_tcp_keepalive(&keepalive);
@@ -198,13 +271,14 @@ impl Clients {
             early_input,
             output: BytesMut::new(),
             watched: None,
-            progress_at: clock::now(),
-            received_at: clock::now(),
-            came_with_end: false,
+            progress_at: now,
+            received_at: now,
+            empty_at: now,
             reading: true,
             answering: false,
             closed: false,
             is_behind: false,
+            in_kernel: 0,
             was_answered: false,
             is_silent: true,
             input_ended: false,
@@ -214,7 +288,12 @@ impl Clients {
     }
 
     pub fn next_broken(&mut self) -> Option<ConnId> {
-        self.broken.pop_first()
+        self.reported = self.broken.pop_first();
+        Some(self.reported?.0)
+    }
+
+    pub fn why_cut_off(&self, conn: ConnId) -> Option<CutOff> {
+        self.reported.filter(|reported| reported.0 == conn)?.1
     }
 
     /// Begins a round of reads, unless the last is unfinished. One read each keeps clients fair.
@@ -236,14 +315,13 @@ impl Clients {
         let Some(length) = length else {
             client.input_ended = true;
             self.to_flush.insert(conn);
-            let is_prompt = clock::now().since(client.received_at) < HALF_CLOSE_WITHIN;
-            if client.answering && (is_prompt || client.came_with_end) {
+            if client.answering && client.silent_for(self.polled_at) < HALF_CLOSE_WITHIN {
                 return None;
             }
             return (!std::mem::replace(&mut client.closed, true)).then_some(Event::Closed(conn));
         };
         if length > 0 {
-            (client.received_at, client.came_with_end) = (clock::now(), client.stream.ending);
+            client.received_at = self.attention.at(clock::now());
         }
         client.is_behind |= client.closed && client.was_answered && length > 0;
         if client.stream.readable || !client.early_input.is_empty() {
@@ -259,14 +337,14 @@ impl Clients {
     pub fn write(&mut self, conn: ConnId, bytes: &[u8]) {
         let Some(client) = self.open.get_mut(&conn).filter(|client| !client.closed) else { return };
         if client.output.is_empty() {
-            client.progress_at = clock::now();
+            client.progress_at = self.attention.at(clock::now());
             self.to_flush.insert(conn);
         }
         client.output.extend_from_slice(bytes);
         self.output_bytes += bytes.len();
         while self.output_bytes > self.output_bytes_max {
             let worst = self.open.iter().max_by_key(|(_, client)| client.output.len());
-            self.cut_off(*worst.expect("the output is someone's").0);
+            self.cut_off(*worst.expect("the output is someone's").0, CutOff::Overload);
         }
     }
 
@@ -297,14 +375,14 @@ impl Clients {
         client.answering = answering;
         if !answering && client.input_ended && !client.closed {
             self.close(conn);
-            self.broken.insert(conn);
+            self.broken.insert(conn, None);
         }
     }
 
     pub fn set_reading(&mut self, conn: ConnId, reading: bool) {
         let Some(client) = self.open.get_mut(&conn) else { return };
         if reading && !client.reading {
-            client.received_at = clock::now();
+            client.received_at = self.attention.at(clock::now());
         }
         client.reading = reading;
         if client.can_read() {
@@ -320,13 +398,13 @@ impl Clients {
         if client.is_turned_away() {
             self.lingering.insert(conn);
         }
-        client.progress_at = clock::now();
+        client.progress_at = self.attention.at(clock::now());
         self.to_flush.insert(conn);
     }
 
-    pub fn is_delivering(&self) -> bool {
-        let mut closed = self.open.values().filter(|it| it.closed && !it.is_turned_away());
-        closed.any(|it| it.is_behind || !it.output.is_empty())
+    pub fn is_delivering(&mut self) -> bool {
+        let now = self.now();
+        self.open.values_mut().any(|client| client.is_delivering(now))
     }
 
     fn retry_blocked(&mut self, now: Instant) {
@@ -358,11 +436,11 @@ impl Clients {
                 self.lingering.insert(conn);
             }
             if sent.is_err() || is_hopeless || (finished && client.input_ended) {
-                self.remove(conn);
+                self.remove(conn, None);
                 continue;
             }
             if client.output.len() < queued && (finished || !client.output.is_empty()) {
-                client.progress_at = clock::now();
+                client.progress_at = self.attention.at(clock::now());
             }
             if client.can_read() || client.has_drained() {
                 self.to_read.insert(conn);
@@ -377,34 +455,28 @@ impl Clients {
 
     /// Drops the connections whose time is up.
     pub fn sweep(&mut self, now: Instant) {
-        let overdue = |client: &Client| match client.output.is_empty() || client.is_turned_away() {
-            true => client.closed && now.since(client.progress_at) > LINGER,
-            // A peer may stop reading for as long as it needs to.
-            false if client.peer.is_some() && !client.closed && !client.stream.is_handshaking() => {
-                false
-            }
-            false => now.since(client.progress_at) > UNREAD_TIMEOUT,
-        };
-        let open = self.open.iter().filter(|(_, client)| overdue(client));
-        for conn in open.map(|(&conn, _)| conn).collect::<Vec<_>>() {
-            self.cut_off(conn);
+        let now = self.attention.at(now);
+        let overdue =
+            self.open.iter_mut().filter_map(|(&conn, it)| it.is_overdue(now).then_some(conn));
+        for conn in overdue.collect::<Vec<_>>() {
+            self.cut_off(conn, CutOff::Slow);
         }
     }
 
-    fn cut_off(&mut self, conn: ConnId) {
+    fn cut_off(&mut self, conn: ConnId, why: CutOff) {
         let unread = self.open[&conn].output.len();
         if unread > 0 && !self.open[&conn].is_turned_away() {
             self.log.warn(format_args!("cut off a client that left {unread} bytes unread"));
         }
-        self.remove(conn);
+        self.remove(conn, Some(why));
     }
 
-    fn remove(&mut self, conn: ConnId) {
+    fn remove(&mut self, conn: ConnId, why: Option<CutOff>) {
         let client = self.open.remove(&conn).expect("only open connections are removed");
         self.output_bytes -= client.output.len();
         self.lingering.remove(&conn);
         if !client.closed {
-            self.broken.insert(conn);
+            self.broken.insert(conn, why);
         }
     }
 }

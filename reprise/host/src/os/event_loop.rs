@@ -103,7 +103,8 @@ impl<N: Node> EventLoop<N> {
 
     fn wait(&mut self) -> io::Result<()> {
         let EventLoop { host, inbound, poll, events, more_to_accept, .. } = self;
-        let until_timer = host.timers.earliest().map_or(WAIT_MAX, |due| due.since(clock::now()));
+        let began = clock::now();
+        let until_timer = host.timers.earliest().map_or(WAIT_MAX, |due| due.since(began));
         let busy = host.clients.is_busy() || inbound.is_busy() || *more_to_accept;
         let timeout = if busy { Span::ZERO } else { until_timer.min(WAIT_MAX) };
         match poll.poll(events, Some(Duration::from_micros(timeout.as_micros()))) {
@@ -121,6 +122,7 @@ impl<N: Node> EventLoop<N> {
                 Source::Outbound(node) => host.outbound.note(node, event),
             }
         }
+        host.clients.polled(began, events.iter().count() < events.capacity());
         Ok(())
     }
 

@@ -8,8 +8,8 @@ use crate::os::socket::{Listener, Source};
 use crate::os::workers::Workers;
 use crate::os::{EXIT_TO_RESTART, Setup};
 use crate::{
-    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId, Span,
-    TimerId, WallTime,
+    ConnId, CutOff, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId,
+    Span, TimerId, WallTime,
 };
 use mio::{Registry, Waker};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -134,6 +134,14 @@ impl Host for RealHost {
 
     fn close(&mut self, conn: ConnId) {
         self.clients.close(conn);
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.clients.silent_for(conn)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.clients.why_cut_off(conn)
     }
 
     fn is_delivering(&mut self) -> bool {

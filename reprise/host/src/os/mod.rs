@@ -4,6 +4,7 @@
 //! thread runs every handler; syncs and jobs get threads of their own. The simulator's
 //! `tests/conformance` checks that this host and the simulated one behave alike.
 
+mod attention;
 mod clients;
 mod clock;
 mod descriptors;

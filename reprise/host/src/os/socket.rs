@@ -6,9 +6,11 @@ use bytes::{Buf, BytesMut};
 use mio::event::Event;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
+use nix::libc;
 use socket2::{Domain, SockRef, Socket, Type};
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 const BACKLOG: i32 = 4096;
@@ -197,6 +199,16 @@ impl Stream {
             *output = BytesMut::new();
         }
         Ok(())
+    }
+
+    /// How many of the bytes that the kernel has taken have yet to reach the other machine. The end
+    /// of the stream counts as one.
+    #[expect(unsafe_code, reason = "no crate in use wraps this request")]
+    pub fn unacknowledged(&self) -> usize {
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: the socket is open, and the request writes one `int`, or nothing if it fails.
+        unsafe { libc::ioctl(self.socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+        bytes as usize
     }
 
     /// Sends no more. Whatever is read from now on is only fit to be thrown away.

@@ -47,6 +47,9 @@ impl Simulation<'_, '_> {
         }
         if machine.blocked {
             machine.held.push_back(std::mem::replace(queued, QueuedEvent::new(Due::End)));
+            if let Input::Upstream { conn, flow: Flow::Bytes | Flow::Close, .. } = input {
+                self.world.input_waits(conn);
+            }
         } else {
             self.deliver_to_process(node, input, queued);
         }

@@ -11,8 +11,8 @@ use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Observation, Rng};
 use reprise_host::{
-    ConnId, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level, Machine,
-    NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level,
+    Machine, NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
@@ -375,6 +375,14 @@ impl Host for Context<'_, '_> {
 
     fn is_silent(&mut self, conn: ConnId) -> bool {
         self.own_client(conn).is_some_and(|conn| self.world.is_silent(conn))
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.own_client(conn).map_or(Span::ZERO, |conn| self.world.silent_for(conn))
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.world.why_cut_off(conn.0)
     }
 
     fn is_delivering(&mut self) -> bool {

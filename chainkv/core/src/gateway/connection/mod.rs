@@ -1,10 +1,13 @@
 //! One client. Its commands take effect in order, so it has one batch of them in flight at a time.
 
 mod ending;
+mod intake;
 mod local;
+mod probe;
 mod unread;
 
 pub(super) use ending::{Eviction, Step};
+pub(super) use intake::Room;
 
 use super::access::{Denied, Rights};
 use super::cursors::Cursors;
@@ -12,7 +15,7 @@ use super::lanes::{Batch, Path};
 use super::metrics;
 use super::metrics::Metrics;
 use super::request::{BadRequest, Local, Request, interpret};
-use super::resp::{self, Dialect, REQUEST_BYTES_MAX, Writer};
+use super::resp::{self, Dialect, Malformed, Writer};
 use super::stop::Stop;
 use super::transaction::{BadTransaction, Transaction};
 use crate::io::Io;
@@ -20,6 +23,8 @@ use crate::protocol::Protocol;
 use crate::{Command, ReadMode, Reply, Secrets, Settings};
 use alloc::vec::Vec;
 use ending::Ending;
+use intake::Pressure;
+use probe::Probe;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 use unread::Clog;
 
@@ -46,6 +51,8 @@ pub(super) struct Context<'a> {
     pub(super) metrics: &'a mut Metrics,
     pub(super) cursors: &'a mut Cursors,
     pub(super) stop: &'a mut Option<Stop>,
+    /// Whether a write of this connection has got `UNKNOWN`, and may yet take effect.
+    pub(super) is_in_doubt: bool,
 }
 
 pub(super) struct Connection {
@@ -62,7 +69,9 @@ pub(super) struct Connection {
     pub(super) waiting: Option<Waiting>,
     /// What is left of that batch, while it waits for the client to read the first part's replies.
     pub(super) paused: Option<Batch>,
+    probe: Option<Probe>,
     reading: bool,
+    pressure: Option<Pressure>,
     clog: Option<Clog>,
     /// Its next commands wait until it is quiet.
     is_held: bool,
@@ -100,7 +109,9 @@ impl Connection {
             dialect: Dialect::Resp2,
             waiting: None,
             paused: None,
+            probe: None,
             reading: true,
+            pressure: None,
             clog: None,
             is_held: false,
             is_deferred: false,
@@ -109,24 +120,6 @@ impl Connection {
             idle_since: None,
             ending: None,
             finished: false,
-        }
-    }
-
-    pub(super) fn receive(&mut self, io: &mut Io<'_>, bytes: &[u8], is_low_on_memory: bool) {
-        if self.has_reached(Step::CutOff) {
-            return;
-        }
-        if self.consumed >= self.input.len() / 2 {
-            self.input.drain(..self.consumed);
-            self.consumed = 0;
-        }
-        self.bytes_received = self.bytes_received.saturating_add(bytes.len());
-        self.input.extend_from_slice(bytes);
-        self.ending.iter_mut().for_each(|ending| ending.heard(io.host.now(), bytes.len()));
-        if self.has_reached(Step::Refuse) {
-            self.drop_commands();
-        } else if is_low_on_memory && self.clog.is_some_and(|clog| clog.is_stuck(true)) {
-            self.end(Step::Refuse, Eviction::Overload, io.host.now());
         }
     }
 
@@ -182,6 +175,8 @@ impl Connection {
             true => Clog::check(self.clog, io, settings, unsent, !is_stopping),
             false => None,
         };
+        // Its answer and its deadline would be old by the time that the client had read.
+        self.probe.take_if(|_| self.clog.is_some() && self.waiting.is_none());
     }
 
     /// Gives the paused batch, once the client has read enough. Its timeout begins again.
@@ -194,26 +189,18 @@ impl Connection {
         self.paused.take().map(|batch| Batch { deadline, ..batch })
     }
 
+    /// Gives the client its time again, because the node itself has stood still.
+    pub(super) fn restart_timeouts(&mut self, now: Instant) {
+        self.idle_since = None;
+        self.clog.iter_mut().for_each(|clog| clog.restart(now));
+        self.ending.iter_mut().for_each(|ending| ending.caught_up_at = None);
+    }
+
     /// To be asked at each tick.
     pub(super) fn idle_for(&mut self, now: Instant) -> Span {
         let owes = self.is_anonymous() || (!self.is_held_up() && self.backlog() > 0);
         self.idle_since = owes.then(|| self.idle_since.unwrap_or(now));
         self.idle_since.map_or(Span::ZERO, |since| now.since(since))
-    }
-
-    /// Stops reading from a client that is a whole request's worth ahead of its replies, or, while
-    /// the node `is_low_on_memory` for memory, ahead at all.
-    pub(super) fn push_back(&mut self, io: &mut Io<'_>, is_low_on_memory: bool) {
-        let backlog = self.backlog();
-        let is_far_ahead = backlog >= REQUEST_BYTES_MAX
-            || (backlog > 0 && (is_low_on_memory || buggify!(io.host, "client.push_back")));
-        let reading = !(self.is_held_up() && is_far_ahead)
-            || self.has_reached(Step::Refuse)
-            || self.clog.is_some_and(|clog| clog.is_stuck(is_low_on_memory));
-        if reading != self.reading {
-            self.reading = reading;
-            io.host.set_reading(self.id, reading);
-        }
     }
 
     /// Answers local commands into `output`, up to the next batch of commands that take one path.
@@ -224,7 +211,7 @@ impl Connection {
         output: &mut Vec<u8>,
     ) -> Option<Batch> {
         if self.has_reached(Step::Refuse) {
-            self.refuse(&mut Writer { output, dialect: self.dialect });
+            self.refuse(output, context.metrics);
             return None;
         } else if self.is_held {
             return None;
@@ -233,7 +220,7 @@ impl Connection {
         let (mut batch, mut words): (Option<Batch>, _) = (None, resp::Words::new());
         let mut executed: Option<Transaction> = None;
         let turn_ends = self.consumed + output.len() + TURN_BYTES;
-        let mut batched_bytes = 0;
+        let (mut batched_bytes, mut is_too_large) = (0, false);
         while !self.finished && executed.is_none() && self.consumed < input.len() {
             if self.is_at_boundary(input.len() - self.consumed) {
                 break;
@@ -246,8 +233,9 @@ impl Connection {
             let size = match resp::parse(rest, &mut words) {
                 Ok(Some(size)) => size,
                 Err(malformed) if batch.is_none() => {
+                    is_too_large = malformed == Malformed::TooLarge;
+                    self.finished = !is_too_large;
                     writer.error(malformed);
-                    self.finished = true;
                     break;
                 }
                 Ok(None) | Err(_) => {
@@ -266,7 +254,20 @@ impl Connection {
             };
             let reads = Path::Read(self.read_mode);
             let has_id = self.transaction.as_ref().is_some_and(Transaction::has_id);
-            match interpret(name, arguments, has_id) {
+            let request = interpret(name, arguments, has_id);
+            if let (Ok(Request::Local(local)), None) = (&request, &batch)
+                && let Some(probe) = self.begin_probe(io, context, local)
+            {
+                batch = Some(probe);
+                break;
+            }
+            let probe = self.probe.take();
+            match request {
+                _ if let Some(Probe { failure: Some(failure), .. }) = probe => {
+                    context.metrics.commands[failure.outcome() as usize] += 1;
+                    self.transaction = None;
+                    writer.error(failure);
+                }
                 request
                     if self.is_anonymous()
                         && !request.as_ref().is_ok_and(Request::is_open_to_all) =>
@@ -275,6 +276,9 @@ impl Connection {
                 }
                 Ok(Request::Local(Local::Exec)) if batch.is_none() => {
                     batch = self.execute(io, settings, &mut writer);
+                    if let (Some(batch), Some(probe)) = (&mut batch, probe) {
+                        batch.deadline = probe.deadline;
+                    }
                     executed = self.transaction.take().filter(|_| batch.is_some());
                 }
                 Ok(request) if self.transaction.is_some() => self.queue(request, &mut writer),
@@ -324,8 +328,13 @@ impl Connection {
         }
         if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
             self.input = input;
+            self.fit_input(0);
         } else {
             self.consumed = 0;
+        }
+        if is_too_large {
+            self.end_behind_large_request(io.host.now());
+            self.refuse(output, context.metrics);
         }
         self.waiting = batch.as_ref().map(|&Batch { ref load, deadline, source, .. }| Waiting {
             bytes: load.commands.capacity(),

@@ -44,6 +44,10 @@ impl Clog {
         Some(Clog { unsent, since, checked_at: now })
     }
 
+    pub(super) fn restart(&mut self, now: Instant) {
+        (self.since, self.checked_at) = (now, now);
+    }
+
     /// Whether to read from the client, however far ahead it is.
     pub(super) fn is_stuck(self, is_low_on_memory: bool) -> bool {
         self.checked_at.since(self.since)

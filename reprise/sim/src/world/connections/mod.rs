@@ -16,7 +16,7 @@ use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::limits::Limits;
 use crate::luck::{Draws, Purpose};
-use reprise_host::{HALF_CLOSE_WITHIN, NodeId};
+use reprise_host::{CutOff, HALF_CLOSE_WITHIN, NodeId};
 use reprise_plan::Span;
 use std::collections::VecDeque;
 use table::Table;
@@ -69,13 +69,15 @@ struct Connection {
     unread: usize,
     /// When the process was last given input or let it in again, if it has been given any.
     received_at: Option<u64>,
+    /// When input came that has had to wait for the process since.
+    waits_since: Option<u64>,
     is_answering: bool,
     /// The client has ended its input, and the process is told so once it owes no more replies.
     end_is_withheld: bool,
     output: Option<Box<output::Output>>,
     /// The process is to be told once no more than this is unsent.
     watched: Option<usize>,
-    was_cut_off: bool,
+    cut_off_for: Option<CutOff>,
     /// Present while the client does not read, and until it has caught up.
     inbox: Option<Box<client_end::Inbox>>,
     /// The client has stopped sending.
@@ -98,6 +100,10 @@ pub(crate) enum Direction {
 }
 
 impl Connection {
+    fn silent_for(&self, now: u64) -> Span {
+        Span::micros(self.waits_since.unwrap_or(now).saturating_sub(self.received_at.unwrap_or(0)))
+    }
+
     #[inline]
     fn has_backlog(&self) -> bool {
         self.backlog.as_ref().is_some_and(|bytes| !bytes.is_empty())
@@ -137,11 +143,12 @@ impl World<'_> {
             close_waits: false,
             unread: 0,
             received_at: None,
+            waits_since: None,
             is_answering: false,
             end_is_withheld: false,
             output: None,
             watched: None,
-            was_cut_off: false,
+            cut_off_for: None,
             inbox: None,
             is_half_closed: false,
         });
@@ -257,7 +264,7 @@ impl World<'_> {
             (Server::Open, _) if connection.broken => None,
             (Server::Open, Flow::Bytes) if ready => {
                 connection.unread -= bytes.len();
-                connection.received_at = Some(now);
+                (connection.received_at, connection.waits_since) = (Some(now), None);
                 Some(Flow::Bytes)
             }
             (Server::Open, Flow::Room) if connection.has_drained() => {
@@ -266,6 +273,7 @@ impl World<'_> {
             }
             (Server::Accepted | Server::Open, Flow::Bytes) => {
                 connection.backlog.get_or_insert_default().extend(bytes.iter());
+                connection.waits_since.get_or_insert(now);
                 None
             }
             (Server::Accepted | Server::Open, Flow::Close) => {
@@ -282,7 +290,7 @@ impl World<'_> {
         let (now, connection) = (self.now, self.connection(conn));
         let awaits_replies = connection.client_listens && !connection.broken;
         let is_prompt =
-            connection.received_at.is_some_and(|at| now < at + HALF_CLOSE_WITHIN.as_micros());
+            connection.received_at.is_some() && connection.silent_for(now) < HALF_CLOSE_WITHIN;
         connection.end_is_withheld =
             awaits_replies && connection.is_answering && (is_prompt || connection.end_is_withheld);
         if connection.end_is_withheld {
@@ -308,6 +316,21 @@ impl World<'_> {
         connection.received_at.is_none() && !connection.has_backlog() && !connection.close_waits
     }
 
+    /// Input has reached the machine of a process that is paused or busy.
+    pub fn input_waits(&mut self, conn: u32) {
+        let now = self.now;
+        self.connection(conn).waits_since.get_or_insert(now);
+    }
+
+    /// A handler that has waited is ahead of the world's time, and cannot know what came meanwhile.
+    pub(super) fn silent_for(&self, conn: u32) -> Span {
+        self.connections.all[conn as usize].silent_for(self.now)
+    }
+
+    pub(super) fn why_cut_off(&self, conn: u64) -> Option<CutOff> {
+        self.connections.all.get(conn as usize)?.cut_off_for
+    }
+
     fn read_backlog(&mut self, conn: u32, bytes: &mut Vec<u8>) -> Option<Flow> {
         let (now, connection) = (self.now, self.connection(conn));
         if !connection.has_backlog() {
@@ -321,6 +344,8 @@ impl World<'_> {
         backlog.drain(..count);
         connection.unread -= count;
         connection.received_at = Some(now);
+        connection.waits_since =
+            (connection.has_backlog() || connection.close_waits).then_some(now);
         self.set_reading(conn, true, self.now);
         Some(Flow::Backlog)
     }

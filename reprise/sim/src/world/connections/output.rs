@@ -7,7 +7,7 @@ use crate::digest::hash_bytes;
 use crate::limits::Limit;
 use crate::luck::Purpose;
 use crate::world::{Due, Flow, World};
-use reprise_host::{NodeId, UNREAD_TIMEOUT};
+use reprise_host::{CutOff, NodeId, UNREAD_TIMEOUT};
 use reprise_plan::Action;
 use std::collections::VecDeque;
 
@@ -84,7 +84,7 @@ impl World<'_> {
         while self.unsent_in_all(node) > self.unsent_max(node) {
             let sending = self.connections.ports[node.index()].sending.iter().copied();
             let worst = sending.max_by_key(|&it| self.connections.all[it as usize].unsent());
-            self.cut_off(worst.expect("the output is someone's"));
+            self.cut_off(worst.expect("the output is someone's"), CutOff::Overload);
         }
     }
 
@@ -115,7 +115,7 @@ impl World<'_> {
         let output = connection.output.as_mut()?;
         let (_, length, fault) = output.next.take_if(|(at, ..)| *at == now)?;
         if !client_reads {
-            self.cut_off(conn);
+            self.cut_off(conn, CutOff::Slow);
             return None;
         }
         let bytes: Vec<u8> = output.bytes.drain(..length).collect();
@@ -158,15 +158,15 @@ impl World<'_> {
         }
     }
 
-    fn cut_off(&mut self, conn: u32) {
-        self.connection(conn).was_cut_off = true;
+    fn cut_off(&mut self, conn: u32, why: CutOff) {
+        self.connection(conn).cut_off_for = Some(why);
         self.break_connection(conn);
     }
 
     /// A client that has been cut off must not look like one that is keeping up.
     pub fn unsent_to_client(&mut self, conn: u32) -> usize {
         let connection = self.connection(conn);
-        if connection.was_cut_off { usize::MAX } else { connection.unsent() }
+        if connection.cut_off_for.is_some() { usize::MAX } else { connection.unsent() }
     }
 
     pub fn watch_unsent(&mut self, conn: u32, bytes: usize) {
