@@ -50,6 +50,11 @@ pub trait InjectedBug: Default + 'static {
         if Self::SEES_UNSENT { bytes } else { 0 }
     }
 
+    /// Stops or resumes a client's input.
+    fn set_reading(&mut self, host: &mut dyn Host, conn: ConnId, reading: bool) {
+        host.set_reading(conn, reading);
+    }
+
     fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
         Some(event)
     }
@@ -259,7 +264,7 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     }
 
     fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        self.host.set_reading(conn, reading);
+        self.bug.set_reading(self.host, conn, reading);
     }
 
     fn close(&mut self, conn: ConnId) {

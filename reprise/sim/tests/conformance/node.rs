@@ -23,6 +23,7 @@ pub struct ScriptedNode {
     creditor: Option<ConnId>,
     /// The connection that it last opened to a peer.
     to_peer: Option<ConnId>,
+    last_cut_off: Option<reprise_host::CutOff>,
     files: BTreeMap<String, Arc<dyn File>>,
     timers_due: BTreeMap<u8, Instant>,
 }
@@ -50,6 +51,7 @@ impl Node for ScriptedNode {
             Event::Closed(conn) => {
                 let rest = self.input.remove(&conn).expect("an open connection");
                 host.write(conn, b"ignored");
+                self.last_cut_off = host.why_cut_off(conn);
                 self.tell(host, format!("closed after `{}`", rest.escape_ascii()));
             }
             Event::Message { from, bytes } => {
@@ -108,6 +110,11 @@ impl ScriptedNode {
             ["delivering"] => answer = host.is_delivering().to_string(),
             ["silent"] => {
                 answer = self.input.keys().filter(|&&it| host.is_silent(it)).count().to_string()
+            }
+            ["why"] => answer = format!("{:?}", self.last_cut_off),
+            ["quiet"] => {
+                let is_quiet = |conn: &&ConnId| host.silent_for(**conn) >= Span::millis(100);
+                answer = self.input.keys().filter(is_quiet).count().to_string()
             }
             ["greet"] => self.greets = true,
             ["shut-out"] => {

@@ -251,6 +251,7 @@ fn unread_output_uses_up_the_room_for_it_and_its_client_is_cut_off(s: &mut Scrip
     s.ask(watcher, "short", "false");
     s.send(reader, &format!("pour {}\n", 100 << 20));
     s.hear(watcher, "closed after ``");
+    s.ask(watcher, "why", "Some(Overload)");
     s.ask(watcher, "short", "false");
 }
 
@@ -301,6 +302,8 @@ fn a_client_is_silent_until_it_sends(s: &mut Script) {
     s.hear(watcher, "opened");
     s.ask(watcher, "silent", "1");
     s.ask(c, "silent", "0");
+    s.then(Step::Wait(Span::secs(1)));
+    s.ask(c, "quiet", "1");
 }
 
 fn an_expedited_message_passes_the_backlog(s: &mut Script) {

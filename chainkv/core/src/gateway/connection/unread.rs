@@ -25,6 +25,10 @@ pub(super) struct Clog {
 }
 
 impl Clog {
+    pub(super) fn restart(&mut self, now: Instant) {
+        (self.since, self.checked_at) = (now, now);
+    }
+
     /// The clog that this much unsent output makes, if any.
     pub(super) fn check(
         earlier: Option<Clog>,
@@ -42,10 +46,6 @@ impl Clog {
         let now = io.host.now();
         let since = earlier.filter(|it| it.unsent == unsent).map_or(now, |it| it.since);
         Some(Clog { unsent, since, checked_at: now })
-    }
-
-    pub(super) fn restart(&mut self, now: Instant) {
-        (self.since, self.checked_at) = (now, now);
     }
 
     /// Whether to read from the client, however far ahead it is.

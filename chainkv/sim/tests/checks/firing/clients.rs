@@ -5,7 +5,7 @@ use crate::injected_bug::{Inbox, InjectedBug};
 use crate::plan;
 use chainkv_core::Message;
 use reprise::plan::Plan;
-use reprise::{Disk, File, Host, NodeId, Span};
+use reprise::{ConnId, Disk, File, Host, NodeId, Span};
 use serde_json::{Value, json};
 use std::sync::Arc;
 
@@ -31,13 +31,21 @@ fn fault(at: &str, nodes: &[u8], action: Value) -> Value {
 
 #[test]
 fn a_node_must_read_on_from_a_client_that_sends_all_before_it_reads() {
-    /// It takes a client that reads nothing for one that reads slowly.
+    /// It lets a client's input in again only once that has read all its replies.
     #[derive(Default)]
-    struct WaitsForItsClient(usize);
+    struct WaitsForItsClient(Option<ConnId>);
     impl InjectedBug for WaitsForItsClient {
-        fn unsent(&mut self, bytes: usize) -> usize {
-            self.0 += 1;
-            if bytes > 0 { bytes + self.0 } else { 0 }
+        fn set_reading(&mut self, host: &mut dyn Host, conn: ConnId, reading: bool) {
+            match reading && host.unsent(conn) > 0 {
+                true => self.0 = Some(conn),
+                false => host.set_reading(conn, reading),
+            }
+        }
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
+            if let Some(conn) = self.0.take() {
+                self.set_reading(host, conn, true);
+            }
+            vec![(from, message)]
         }
     }
     fires::<WaitsForItsClient>(&pipeline(100, Some("0s"), &[]), "replies", "a long pipeline dead");
