@@ -6,8 +6,10 @@
 
 **Cause.** A transaction reads in the log, where no lease is checked. Its values were therefore current, but the promised refusal was missing.
 
-**Fix.** Under `LEASE`, a transaction that reads is preceded by a [probe](local-command-succeeds-after-unknown.md) to the tail. If that is refused, `EXEC` gets `NOLEASE`, nothing is written, and its ID stays unused.
+**Fix.** Under `LEASE`, a transaction that only reads is preceded by a [probe](local-command-succeeds-after-unknown.md) to the tail. If that is refused, `EXEC` gets `NOLEASE`.
 
-**Cost.** One more round trip for such a transaction, within the same timeout. Its writes now fail with its reads.
+**Tried first.** Refusing every transaction that has a read. That fails payments for a clock's fault, and the checks of both simulated and real clusters forbid `NOLEASE` for a write. So one with a write or an ID is served as before.
 
-**Tests.** `a_transaction_that_reads_under_lease_is_refused_whole_while_clocks_differ`, in `chainkv/fuzz/tests/hostile/preconditions.rs`.
+**Cost.** One more round trip for such a transaction, within the same timeout.
+
+**Tests.** `a_transaction_of_lease_reads_is_refused_while_clocks_differ`, in `chainkv/fuzz/tests/hostile/preconditions.rs`.

@@ -40,6 +40,7 @@ pub(super) struct Transaction {
     commands: Vec<u8>,
     keys: usize,
     has_reads: bool,
+    has_writes: bool,
     spoiled: bool,
 }
 
@@ -66,6 +67,7 @@ impl Transaction {
         codec::encode(command, &mut self.commands);
         self.keys += command.key_count();
         self.has_reads |= command.is_read();
+        self.has_writes |= !command.is_read();
         if self.keys > KEYS_MAX || self.commands.len() > REQUEST_BYTES_MAX {
             return Err(BadTransaction::TooLarge);
         }
@@ -87,8 +89,9 @@ impl Transaction {
         !self.spoiled && self.commands.is_empty() && !self.has_id()
     }
 
-    pub(super) fn will_read(&self) -> bool {
-        !self.spoiled && self.has_reads
+    /// Whether it is a read. With an ID it is not, since that is written.
+    pub(super) fn only_reads(&self) -> bool {
+        !self.spoiled && self.has_reads && !self.has_writes && !self.has_id()
     }
 
     /// Adds it to an empty batch, unless it has nothing to do.

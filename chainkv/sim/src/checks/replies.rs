@@ -67,8 +67,7 @@ pub fn interpret(record: &Record, op: OpId, frame: Frame<'_>) -> Result<Outcome<
         (Add(..) | Transfer(..), Frame::Error(OVERFLOW)) => Reply::Overflow,
         (_, Frame::Error(ID_REUSED)) if command.id().is_some() => Reply::IdReused,
         (_, Frame::Error(text)) => {
-            let reads = command.parts().iter().any(Command::is_read);
-            let wanted_lease = reads && details.mode == ReadMode::Lease;
+            let wanted_lease = command.is_read() && details.mode == ReadMode::Lease;
             return match text.split(|&byte| byte == b' ').next() {
                 Some(b"UNAVAILABLE") => Ok(Outcome::Refused),
                 Some(b"NOLEASE") if wanted_lease => Ok(Outcome::Refused),
