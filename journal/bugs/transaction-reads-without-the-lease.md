@@ -12,4 +12,4 @@
 
 **Cost.** One more round trip for such a transaction, within the same timeout.
 
-**Tests.** `a_transaction_of_lease_reads_is_refused_while_clocks_differ`, in `chainkv/fuzz/tests/hostile/preconditions.rs`.
+**Tests.** `a_transaction_of_lease_reads_is_refused_while_clocks_differ`, in `chainkv/fuzz/tests/hostile/preconditions.rs`. On real processes, `lease_reads_are_served_only_within_the_bound_on_skew_and_are_never_stale` now demands the same.

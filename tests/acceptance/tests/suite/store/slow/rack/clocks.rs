@@ -48,7 +48,7 @@ fn lease_reads_are_served_only_within_the_bound_on_skew_and_are_never_stale() {
 
         let ops = load.finish(&[]);
         for ((offsets, is_allowed), (began, ended)) in skews.into_iter().zip(spans) {
-            let reads = ops.iter().filter(|op| op.is_within(began, ended) && !op.is_write());
+            let reads = ops.iter().filter(|op| op.is_within(began, ended) && op.only_reads());
             let (leased, others): (Vec<_>, Vec<_>) = reads.partition(|op| op.mode == Mode::Lease);
             let (asked, served) =
                 (leased.len(), leased.iter().filter(|it| !it.reply.is_error()).count());

@@ -33,7 +33,11 @@ impl Op {
     }
 
     pub fn is_write(&self) -> bool {
-        self.request.is_multi || !["GET", "MGET", "EXISTS", "SCAN"].contains(&self.verb())
+        self.request.is_multi || !self.only_reads()
+    }
+
+    pub fn only_reads(&self) -> bool {
+        self.request.commands.iter().all(|it| ["GET", "MGET", "EXISTS", "SCAN"].contains(&&*it[0]))
     }
 
     pub fn is_within(&self, began: f64, ended: f64) -> bool {

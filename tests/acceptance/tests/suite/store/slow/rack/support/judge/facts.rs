@@ -71,7 +71,7 @@ impl<'a> Facts<'a> {
         let (op, is_in_doubt) = (&complaints.ops[place], ["UNKNOWN", NO_REPLY].contains(&code));
         let is_fitting = match code {
             "ERR" => op.verb() == "TRANSFER",
-            "NOLEASE" => op.mode == Mode::Lease && !op.is_write(),
+            "NOLEASE" => op.mode == Mode::Lease && op.only_reads(),
             _ => is_in_doubt || code == "UNAVAILABLE",
         };
         if !is_fitting {
