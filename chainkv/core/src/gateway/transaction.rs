@@ -40,6 +40,7 @@ pub(super) struct Transaction {
     commands: Vec<u8>,
     keys: usize,
     has_reads: bool,
+    has_writes: bool,
     spoiled: bool,
 }
 
@@ -66,6 +67,7 @@ impl Transaction {
         codec::encode(command, &mut self.commands);
         self.keys += command.key_count();
         self.has_reads |= command.is_read();
+        self.has_writes |= !command.is_read();
         if self.keys > KEYS_MAX || self.commands.len() > REQUEST_BYTES_MAX {
             return Err(BadTransaction::TooLarge);
         }
@@ -82,11 +84,21 @@ impl Transaction {
         self.commands.capacity()
     }
 
+    /// Whether `EXEC` would succeed with nothing to do.
+    pub(super) fn is_empty(&self) -> bool {
+        !self.spoiled && self.commands.is_empty() && !self.has_id()
+    }
+
+    /// Whether it is a read. With an ID it is not, since that is written.
+    pub(super) fn only_reads(&self) -> bool {
+        !self.spoiled && self.has_reads && !self.has_writes && !self.has_id()
+    }
+
     /// Adds it to an empty batch, unless it has nothing to do.
     pub(super) fn end(&self, mut batch: Batch) -> Result<Option<Batch>, BadTransaction> {
         if self.spoiled {
             return Err(BadTransaction::Spoiled);
-        } else if self.commands.is_empty() && !self.has_id() {
+        } else if self.is_empty() {
             return Ok(None);
         }
         batch.add(&Command::Transaction { id: self.id.as_deref(), commands: &self.commands });

@@ -4,9 +4,9 @@ use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
 use reprise::plan::{PlanError, Violation};
 use reprise::{
-    ClientEvent, Clients, ConnId, Damage, Disk, Errand, Event, File, Host, Inspector, Instant,
-    Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step, Survival,
-    System, TimerId, Tool, WallTime,
+    ClientEvent, Clients, ConnId, CutOff, Damage, Disk, Errand, Event, File, Host, Inspector,
+    Instant, Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step,
+    Survival, System, TimerId, Tool, WallTime,
 };
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -48,6 +48,11 @@ pub trait InjectedBug: Default + 'static {
     /// What the store is told, when this much output waits for a client.
     fn unsent(&mut self, bytes: usize) -> usize {
         if Self::SEES_UNSENT { bytes } else { 0 }
+    }
+
+    /// Stops or resumes a client's input.
+    fn set_reading(&mut self, host: &mut dyn Host, conn: ConnId, reading: bool) {
+        host.set_reading(conn, reading);
     }
 
     fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
@@ -259,7 +264,7 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
     }
 
     fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        self.host.set_reading(conn, reading);
+        self.bug.set_reading(self.host, conn, reading);
     }
 
     fn close(&mut self, conn: ConnId) {
@@ -335,6 +340,14 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
 
     fn is_silent(&mut self, conn: ConnId) -> bool {
         self.host.is_silent(conn)
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.host.silent_for(conn)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.host.why_cut_off(conn)
     }
 
     fn is_delivering(&mut self) -> bool {
