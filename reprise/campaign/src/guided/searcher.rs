@@ -11,7 +11,7 @@ use reprise_driver::runner::{
 use reprise_driver::triage::{FailureType, KnownBug, Witness};
 use reprise_plan::{
     Actor, Catalog, Failure, FailureKind, GuidedRun, HandlerInfo, NodeId, Plan, RunPoint,
-    SearchStep, Seed, TraceHash,
+    SearchStep, Seed, Span, TraceHash,
 };
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -73,8 +73,10 @@ pub struct Searcher {
     shared: Arc<Mutex<Shared>>,
     catalog: Catalog,
     goal: Goal,
-    /// Any plan under its profile, for its calm and for what it reports.
+    /// Any plan under its profile, for what it reports.
     reference_plan: Option<Plan>,
+    /// By the profile's variant.
+    whole_calms: BTreeMap<String, Span>,
     mode: Mode,
     rng: Rng,
     process: Option<(SearchProcess, Schedule)>,
@@ -99,6 +101,7 @@ impl Searcher {
             catalog,
             goal: goal.clone(),
             reference_plan: None,
+            whole_calms: BTreeMap::new(),
             mode: goal.mode,
             rng: Rng::with_seed(seed.0),
             process: None,
@@ -212,6 +215,15 @@ impl Searcher {
             Some(plan) => plan,
             none => none.insert(runner.expand(Seed(0), Profile::text(&self.goal.profile))?),
         })
+    }
+
+    /// The calm that the profile gives a plan, which the search may have shortened.
+    fn whole_calm(&mut self, runner: &mut Runner, plan: &Plan) -> Result<Span, RunError> {
+        if !self.whole_calms.contains_key(&plan.variant) {
+            let fitted = runner.fit(plan, Profile::text(&self.goal.profile))?;
+            self.whole_calms.insert(plan.variant.clone(), fitted.calm_for);
+        }
+        Ok(self.whole_calms[&plan.variant])
     }
 
     fn explore(&mut self, runner: &mut Runner, batch: &mut Batch) -> Result<(), RunError> {
@@ -456,7 +468,7 @@ impl Searcher {
         death: &Failure,
         batch: &mut Batch,
     ) -> Result<Option<Plan>, RunError> {
-        let calm_for = self.reference_plan(runner)?.calm_for;
+        let calm_for = self.whole_calm(runner, &plan)?;
         let whole = Plan { calm_for, ..plan.clone() };
         let run = runner.run_with_tight_limits(&Input::Plan(&whole))?;
         batch.tally.totals.cpu += run.cpu;
@@ -517,7 +529,7 @@ impl Searcher {
         plan: Plan,
         batch: &mut Batch,
     ) -> Result<(), RunError> {
-        let calm_for = self.reference_plan(runner)?.calm_for;
+        let calm_for = self.whole_calm(runner, &plan)?;
         self.check(runner, Plan { calm_for, ..plan }, None, batch)
     }
 
@@ -535,7 +547,7 @@ impl Searcher {
         batch.tally.totals.guided.second_runs += 1;
         // The search shortens the calm, and a correct system may need all of it to recover. It
         // retries such a run itself, unless its process was killed first.
-        let calm_for = self.reference_plan(runner)?.calm_for;
+        let calm_for = self.whole_calm(runner, &plan)?;
         let has_violation = run.outcome.as_ref().is_some_and(|it| it.violation.is_some());
         if has_violation && plan.calm_for < calm_for {
             return self.check(runner, Plan { calm_for, ..plan }, otherwise, batch);
@@ -557,7 +569,7 @@ impl Searcher {
         batch: &mut Batch,
     ) -> Result<Vec<Witness>, RunError> {
         // The search shortens the calm, and a correct system may need all of it to recover.
-        let plan = Plan { calm_for: self.reference_plan(runner)?.calm_for, ..plan.clone() };
+        let plan = Plan { calm_for: self.whole_calm(runner, plan)?, ..plan.clone() };
         let totals = &mut batch.tally.totals;
         let examined = self.goal.examine(runner, &self.catalog, &plan, may_show, totals)?;
         for other in examined.set_apart {

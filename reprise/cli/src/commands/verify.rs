@@ -150,6 +150,18 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
     let gap = is_incomplete.then(|| describe_gap(not_rerun, evidence.only_on_farm));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
+    if cx.bisect
+        && let Some(Counterexample { failure, .. }) = &seen.counterexample
+    {
+        let bug = match (former, &before) {
+            (None, Some(before)) => Runner::new(before).check(&Input::Plan(plan))?.failure,
+            (former, _) => former.cloned(),
+        };
+        // Another bug makes a fix no fix, but says nothing of where this one came from.
+        if bug.is_some_and(|bug| !FailureType::of(&bug).covers(&FailureType::of(failure))) {
+            answer.exit = Exit::Inconclusive;
+        }
+    }
     answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = not_rerun.into();
     let stem = format!("{name}-on-{}", after.id().short());

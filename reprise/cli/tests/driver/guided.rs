@@ -204,3 +204,14 @@ fn short_runs_use_only_the_faults_that_the_profile_allows() {
     fired.sort();
     assert_eq!(fired, ["loss", "pause"]);
 }
+
+#[test]
+fn a_variant_with_a_longer_calm_is_given_that() {
+    let workdir = Workdir::new();
+    let build = workdir.plant("slow", &["# lot 7 asserts a calm of 30 s"]);
+    let variant = "[variants.slow]\nshare = 20\ncalm = '40s'\nsettings.lot = 7";
+    workdir
+        .write("lots.toml", &format!("duration = '1s'\ncalm = '10s'\nsettings.lot = 1\n{variant}"));
+    assert!(workdir.json(0, &format!("plan 0 {build}"))["variant"].is_null());
+    workdir.json(0, &format!("hunt --guided {build} --seeds 0..1 --first --no-shrink -j1"));
+}

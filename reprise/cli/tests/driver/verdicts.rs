@@ -151,3 +151,15 @@ fn a_run_is_counted_under_each_ignored_symptom_that_it_shows() {
     };
     assert_eq!(seeds("3"), seeds("2"));
 }
+
+#[test]
+fn with_bisect_a_commit_that_fails_by_another_bug_is_skipped() {
+    let workdir = Workdir::new();
+    let buggy = workdir.plant("buggy", &["0..10000/1/fresh_reads/stale/Stale."]);
+    let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 0..1 --no-shrink"));
+    workdir.plant("earlier", &["# two panics"]);
+    let verify = format!("verify {} -j2 --seeds 0", text(&hunt["findings"][0]["id"]));
+    workdir.json(1, &format!("{verify} --build ./earlier"));
+    workdir.json(125, &format!("{verify} --build ./earlier --bisect"));
+    workdir.json(1, &format!("{verify} --build ./buggy --bisect"));
+}
