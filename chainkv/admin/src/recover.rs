@@ -1,7 +1,7 @@
 //! `chainkv recover`.
 
 use crate::{CallError, Console, Status, report};
-use chainkv_core::NODES;
+use chainkv_core::{LineageId, NODES};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -43,17 +43,30 @@ pub async fn run(
     console.print(&report::table(addresses, &statuses));
     let mut present: Vec<Status> = statuses.into_iter().flatten().collect();
     check(&present).map_err(NothingDone)?;
-    let kept = keep.map(|node| lineage_to_keep(&present, node)).transpose().map_err(NothingDone)?;
+    let mut kept =
+        keep.map(|node| lineage_to_keep(&present, node)).transpose().map_err(NothingDone)?;
     let serving = first_that_works(console, &present).await;
     check_histories(&present, serving, kept.as_deref()).map_err(NothingDone)?;
     if let Some(warning) = kept.as_ref().and_then(|kept| warning_of_split(&present, kept)) {
         console.print(&warning);
+    }
+    let backup = present.iter().position(|it| Some(it.number("node")) == keep && it.is("backup"));
+    let backup = backup.filter(|_| serving.is_none());
+    if backup.is_some() {
+        console.print(
+            "The restored backup is kept. Any log that goes further is first GIVEN UP, and stays in\n\
+             its node's `superseded.*` files.\n",
+        );
     }
     if serving.is_none() {
         console.print(&format!("{}\n", warning(&present)));
     }
     if !console.confirm(&present).await {
         return Err(NothingDone("not confirmed, so nothing was done".into()));
+    }
+    if let Some(at) = backup {
+        present[at] = keep_backup(console, &present[at]).await.map_err(StillSplit)?;
+        kept = Some(present[at].field("lineage").into());
     }
     if let Some(kept) = &kept {
         present = unite(console, &present, kept, wait).await.map_err(StillSplit)?;
@@ -88,6 +101,19 @@ pub async fn order(console: &impl Console, processes: &[Status]) -> Result<(), C
 async fn keep(console: &impl Console, process: &Status, lineage: &str) -> Result<(), CallError> {
     let command = format!("CHAINKV KEEP {lineage} {}", process.field("boot_id"));
     console.call(&process.address, &command).await.map(drop)
+}
+
+/// Has this very process part from logs that go further than its backup, and gives its status then.
+async fn keep_backup(console: &impl Console, process: &Status) -> Result<Status, String> {
+    let address = &process.address;
+    keep(console, process, &LineageId::OF_BACKUP.to_string()).await.map_err(|it| it.to_string())?;
+    let statuses = Status::of_each(console, std::slice::from_ref(address)).await;
+    let is_same = |now: &Status| now.field("boot_id") == process.field("boot_id");
+    statuses
+        .into_iter()
+        .flatten()
+        .find(is_same)
+        .ok_or_else(|| format!("{address} stopped meanwhile"))
 }
 
 fn check(present: &[Status]) -> Result<(), String> {

@@ -94,6 +94,13 @@ pub struct Epoch {
 
 layout!(struct Epoch { counter, proposer });
 
+impl Epoch {
+    /// An *era* is the upper half of the counter. Only a quorum with under three voters begins one.
+    pub(crate) fn first_of_next_era(self) -> Epoch {
+        Epoch { counter: (self.counter | u64::from(u32::MAX)) + 1, ..self }
+    }
+}
+
 impl fmt::Debug for Epoch {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "e{}.{:?}", self.counter, self.proposer)

@@ -15,6 +15,11 @@ pub struct LineageId(pub u64);
 
 layout!(struct LineageId { 0 });
 
+impl LineageId {
+    /// In an order to keep a lineage, this stands for the node's restored backup. No data has this ID.
+    pub const OF_BACKUP: LineageId = LineageId(0);
+}
+
 impl fmt::Display for LineageId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)

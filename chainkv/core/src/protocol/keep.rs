@@ -8,8 +8,8 @@
 use super::Protocol;
 use super::timeouts::FORCE_STANDS;
 use crate::io::{Io, warning};
-use crate::{BootId, LineageId};
-use reprise_host::Instant;
+use crate::{BootId, CheckEvent, Epoch, LineageId, NODES};
+use reprise_host::{Instant, emit};
 
 #[derive(Clone, Copy)]
 pub(super) struct Keep {
@@ -44,6 +44,9 @@ impl Protocol {
             return Err(KeepError::NotNamed);
         } else if !is_own && self.knows_sound_chain(now) {
             return Err(KeepError::Serving);
+        } else if lineage == LineageId::OF_BACKUP && self.store.is_backup() {
+            self.part_from_further_logs(io, now);
+            return Ok(());
         } else if !is_own
             && !self.of_other_lineages(now).any(|(_, peer)| peer.lineage.id == lineage)
         {
@@ -60,6 +63,33 @@ impl Protocol {
             self.heartbeat(io);
         }
         Ok(())
+    }
+
+    /// Whether this node copies nothing of its own accord, since an operator may yet keep its backup.
+    pub(super) fn preserves_backup(&self) -> bool {
+        self.store.is_backup()
+            && !self.reconfiguration.is_forcing()
+            && !self.knows_sound_chain(self.health.ticked_at())
+    }
+
+    /// A recovery takes the furthest log of a lineage. So the backup begins a lineage of its own, unless
+    /// it has already, or every peer shows that there is no further log.
+    fn part_from_further_logs(&mut self, io: &mut Io<'_>, now: Instant) {
+        let (own, last) = (*self.lineage(), self.store.log.last());
+        let peers = self.heard_of_any_lineage(now);
+        let harmless = peers.filter(|(_, it)| it.lineage.id != own.id || it.last_position <= last);
+        if last == own.fork || harmless.count() == NODES - 1 {
+            return;
+        }
+        let epoch =
+            Epoch { counter: self.store.log.promised().counter + 1, proposer: self.me.boot };
+        self.promise(io, epoch);
+        self.catch_up.stop();
+        // A peer may have told of a chain that came after the backup.
+        self.route = None;
+        let lineage = own.child(io.host.random(), epoch, last);
+        emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
+        self.enter_lineage(io, lineage);
     }
 
     /// The lineage of the order that stands, if one does.

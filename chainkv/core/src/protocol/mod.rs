@@ -149,6 +149,7 @@ impl Protocol {
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed };
+                self.set_aside_before_cut(io, &fetched)?;
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
                 if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
@@ -156,6 +157,7 @@ impl Protocol {
                 }
             }
             Message::SnapshotOffer { snapshot } => {
+                self.set_aside_before_snapshot(io, snapshot)?;
                 self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
             Message::SnapshotFetch { reach, file, offset, length, verify } => {
@@ -428,6 +430,7 @@ impl Protocol {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
             _ if matches!(self.room, Room::Awaited(_)) => Need::Awaited(None),
             Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
+            Need::Best if self.preserves_backup() => Need::Awaited(None),
             need => need,
         }
     }

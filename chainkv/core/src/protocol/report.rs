@@ -94,6 +94,7 @@ impl Protocol {
             ("chain", chain.unwrap_or_else(|| "none".into())),
             ("voter", flag(self.voted_in.is_some())),
             ("blank", flag(log.is_blank())),
+            ("backup", flag(store.is_backup())),
             ("lease", flag(has_lease)),
             ("never_frozen", flag(self.is_never_frozen())),
             ("promised", format!("{:?}", log.promised())),

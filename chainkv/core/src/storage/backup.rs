@@ -253,12 +253,23 @@ pub fn is_half_restored(data: &dyn Disk) -> Result<bool, DiskError> {
 
 /// Where the log ends, if this backup was restored here and no file has changed since.
 fn restored_already(data: &dyn Disk, manifest: &Manifest) -> Result<Option<Position>, DiskError> {
-    let record: Option<((Manifest, Manifest), Position)> = match data.open(RESTORED) {
-        Err(DiskError::NotFound) => None,
-        file => sealed::read(&*file?)?,
-    };
-    let Some(((source, files), position)) = record else { return Ok(None) };
+    let Some(((source, files), position)) = restore_record(data)? else { return Ok(None) };
     Ok((source == *manifest && files == checksums(data)?).then_some(position))
+}
+
+/// The backup's manifest and the directory's, and where the log ended.
+type RestoreRecord = ((Manifest, Manifest), Position);
+
+fn restore_record(data: &dyn Disk) -> Result<Option<RestoreRecord>, DiskError> {
+    match data.open(RESTORED) {
+        Err(DiskError::NotFound) => Ok(None),
+        file => sealed::read(&*file?),
+    }
+}
+
+/// Where the log ended, if a backup was restored here and no voter has used it since.
+pub(super) fn restored_to(data: &dyn Disk) -> Result<Option<Position>, DiskError> {
+    Ok(restore_record(data)?.map(|(_, position)| position))
 }
 
 fn fill(

@@ -77,8 +77,10 @@ impl Store {
         let checkpoint = summary.applied;
         let log = Log::recover(disk.clone(), instruments, checkpoint)?;
         version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
+        let is_restored = directory::is_restored(&*disk)?;
         Ok(Store {
-            is_restored: directory::is_restored(&*disk)?,
+            is_restored,
+            restored_to: if is_restored { super::backup::restored_to(&*disk)? } else { None },
             is_marking: false,
             found_damage: false,
             found_incoming: Incoming::recover(&*disk, checkpoint)?,

@@ -81,6 +81,8 @@ pub(crate) struct Store {
     pub(crate) is_restored: bool,
     /// Whether an IO task is recording that.
     is_marking: bool,
+    /// Where the log ended, if the data was picked by restoring a backup.
+    restored_to: Option<Position>,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -150,6 +152,11 @@ impl Store {
     pub(crate) fn has_had_clients(&self) -> bool {
         let mut unapplied = self.log.unapplied_after(self.applied().index);
         self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
+    }
+
+    /// Whether the data is just what was restored from a backup.
+    pub(crate) fn is_backup(&self) -> bool {
+        self.restored_to == Some(self.log.last())
     }
 
     /// Makes the data count as restored, once an IO task has made that durable.

@@ -49,13 +49,15 @@ impl Nodes {
         self.await_full_chain();
     }
 
+    fn spawn(&mut self, node: u16) {
+        let mut command = serve(self.folder.path(), "orders", node, self.port);
+        let file = self.path(&format!("{node}.toml"));
+        fs::write(&file, fs::read_to_string(&file).unwrap() + "\n" + self.settings).unwrap();
+        self.processes[usize::from(node)] = Some(Process(command.spawn().unwrap()));
+    }
+
     fn start(&mut self, numbers: &[u16]) {
-        for &node in numbers {
-            let mut command = serve(self.folder.path(), "orders", node, self.port);
-            let file = self.path(&format!("{node}.toml"));
-            fs::write(&file, fs::read_to_string(&file).unwrap() + "\n" + self.settings).unwrap();
-            self.processes[usize::from(node)] = Some(Process(command.spawn().unwrap()));
-        }
+        numbers.iter().for_each(|&node| self.spawn(node));
         await_answers(numbers.iter().map(|node| self.port + node));
     }
 
@@ -491,4 +493,34 @@ fn no_other_user_can_read_the_data_or_a_backup() {
             assert_eq!(mode & 0o077, 0, "{} has mode {mode:o}", path.display());
         }
     }
+}
+
+#[test]
+fn keeping_a_restored_node_keeps_its_backup_beside_a_forgotten_directory() {
+    let mut nodes = Nodes::serving("");
+    assert_eq!(redis(nodes.port, "SET order backup"), "OK");
+    assert_success(&nodes.run("backup", "copy"));
+    assert_eq!(redis(nodes.port, "SET order later"), "OK");
+    nodes.processes = Default::default();
+    (0..4).for_each(|node| fs::remove_dir_all(nodes.path(&format!("data/{node}"))).unwrap());
+    assert_success(&nodes.run("restore", "copy"));
+    nodes.start(&[0, 1, 2, 3, 4]);
+    let port = nodes.port;
+    let position = |node| field(port + node, "last_position");
+    eventually("a blank node copies the forgotten one", || position(0) == position(4));
+
+    let recovery = std::thread::spawn(move || on_ports("recover --keep 2", port, "recover\n"));
+    eventually("the recovery ends", || {
+        for node in 0..5 {
+            let process = nodes.processes[usize::from(node)].as_mut().unwrap();
+            if process.0.try_wait().unwrap().is_some() {
+                nodes.spawn(node);
+            }
+        }
+        recovery.is_finished()
+    });
+    let output = recovery.join().unwrap();
+    assert!(output.status.success(), "{}", text(&output));
+    assert_eq!(read(port, "GET order"), "backup");
+    assert!(nodes.files("data/4").any(|it| it.to_string_lossy().contains("/superseded.")));
 }

@@ -2,6 +2,7 @@
 //! its place. A node that has copied those, but not yet that chain's START, ranks below the proposer.
 
 use crate::lab::{ALL, Lab};
+use crate::waits::read_superseded;
 use reprise::test::{Action, Pick, Span};
 
 fn index(lab: &Lab, machine: usize, name: &str) -> u64 {
@@ -161,4 +162,43 @@ fn a_backup_after_a_recovery_from_a_dead_end_has_none_of_the_copiers_data() {
     restored.start(&ALL);
     restored.recover(&ALL);
     assert_eq!(restored.get(owner, "key"), "new");
+}
+
+/// A former member holds a write, but not the START that committed it, so it ranks below the dead end.
+/// It returns once a recovery from that has committed so many `fillers`.
+fn the_only_copy_of_a_write_returns(fillers: usize) {
+    let mut lab = Lab::founded(0);
+    let [head, second, mut quorum @ ..] = lab.order_of_chain();
+    lab.set(head, "key", "old");
+    lab.wait(Span::secs(1));
+    let shared = index(&lab, head, "last_index");
+    let has_more = |lab: &Lab, it: usize| index(lab, it, "last_index") > shared;
+    lab.split(&[&[head, second], &quorum]);
+    lab.lose(move |_, to, kind| to != second && ["append", "fetched"].contains(&kind));
+    lab.send(head, "SET key committed");
+    lab.until(|lab| quorum.iter().any(|&it| has_more(lab, it)));
+    quorum.sort_by_key(|&it| has_more(&lab, it));
+    let (chain, proposer) = ([head, quorum[0], quorum[1]], quorum[2]);
+    lab.kill(&[second]);
+    lab.split(&[&chain]);
+    lab.lose(|_, _, _| false);
+    lab.await_chain(&chain);
+    assert_eq!(lab.get(head, "key"), "committed");
+
+    let all = recover_from(&mut lab, chain, proposer, second);
+    (0..fillers).for_each(|_| lab.set(proposer, "filler", &value()));
+    lab.start(&[second]);
+    lab.await_chain(&all);
+    assert_eq!((lab.get(second, "key"), lab.exits()), ("old".into(), vec![second]));
+    assert_eq!(read_superseded(&lab, second), "committed");
+}
+
+#[test]
+fn a_write_that_a_recovery_lacked_is_set_aside_and_not_cut_off() {
+    the_only_copy_of_a_write_returns(0);
+}
+
+#[test]
+fn a_write_that_a_recovery_lacked_is_set_aside_and_not_replaced_by_a_snapshot() {
+    the_only_copy_of_a_write_returns(60);
 }

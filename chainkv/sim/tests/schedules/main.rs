@@ -7,6 +7,7 @@ mod clients;
 mod dead_ends;
 mod deletions;
 mod emptied_disks;
+mod eras;
 mod full_disks;
 mod lab;
 mod lease_wait;

@@ -39,7 +39,7 @@ fn unite(lab: &mut Lab, kept: usize) {
 }
 
 /// What a scratch cluster reads from the files that a machine has set aside, by the documented steps.
-fn read_superseded(lab: &Lab, machine: usize) -> String {
+pub fn read_superseded(lab: &Lab, machine: usize) -> String {
     let files = lab.disk(machine).files().into_iter();
     let files =
         files.filter_map(|(name, bytes)| Some((name.strip_prefix("superseded.0.")?.into(), bytes)));

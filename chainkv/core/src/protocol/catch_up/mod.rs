@@ -74,6 +74,15 @@ pub(super) struct Fetched {
 }
 
 impl Fetched {
+    /// Whether taking these entries would cut more than STARTs off the log of `store`.
+    pub(super) fn replaces_requests_of(&self, store: &Store) -> bool {
+        let is_request = |entry: &Entry| !matches!(entry, Entry::Start(_));
+        self.last_position > store.log.last()
+            && first_contradiction(store, self.after, &self.entries).is_some_and(|index| {
+                index > store.committed() && store.log.unapplied_after(index - 1).any(is_request)
+            })
+    }
+
     /// With the entries of `next` too, if they follow its own.
     fn joined(mut self, next: Fetched) -> Fetched {
         if Entry::end_of(&self.entries, self.after) == next.after {
@@ -405,15 +414,21 @@ fn can_take_more(store: &Store, need: Need) -> bool {
 /// can rank above ours if it has a START that never committed, and we have yet to copy the later START
 /// that committed our entries.
 fn is_dead_end(store: &Store, after: Position, entries: &[Entry], committed: u64) -> bool {
+    first_contradiction(store, after, entries)
+        .is_some_and(|index| index <= store.committed() && index > committed)
+}
+
+/// The first index at which this part of a log has another entry than ours.
+fn first_contradiction(store: &Store, after: Position, entries: &[Entry]) -> Option<u64> {
     let positions = entries.iter().scan(after, |last, entry| {
         *last = entry.position_after(*last);
         Some(*last)
     });
     core::iter::once(after)
         .chain(positions)
-        .take_while(|theirs| theirs.index <= store.committed())
+        .take_while(|theirs| theirs.index <= store.log.last().index)
         .find(|&theirs| store.log.position(theirs.index).is_some_and(|ours| ours != theirs))
-        .is_some_and(|theirs| theirs.index > committed)
+        .map(|theirs| theirs.index)
 }
 
 /// Adds part of a more advanced log to ours, and gives the index at which that part ends.

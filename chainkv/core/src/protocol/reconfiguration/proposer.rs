@@ -18,8 +18,15 @@ use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, P
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
+/// With under three voters, a quorum may have forgotten STARTs that an old disk can bring back, and its
+/// own must outrank them. An era begins only once all five have synced a promise in the one before, so
+/// the intact replica is at most one era behind such a START. One new era might only draw level.
+const ERAS_TO_BEGIN: u32 = 2;
+
 pub(super) struct Proposal {
     epoch: Epoch,
+    /// How many eras the proposer has begun on its way to that epoch.
+    eras_begun: u32,
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
     pub(super) reports: Vec<Report>,
     pub(super) phase: Phase,
@@ -117,10 +124,15 @@ impl Protocol {
         let highest = promises.fold(self.store.log.promised(), Epoch::max);
         let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
         info!(io.host, "proposing {epoch:?} because {reason}");
+        self.seal_for(io, epoch, 0, now);
+    }
+
+    fn seal_for(&mut self, io: &mut Io<'_>, epoch: Epoch, eras_begun: u32, now: Instant) {
         self.promise(io, epoch);
         let phase = Phase::Sealing { quorum_since: None };
         self.reconfiguration.proposal = Some(Proposal {
             epoch,
+            eras_begun,
             reports: Vec::new(),
             phase,
             forks: false,
@@ -245,6 +257,11 @@ impl Protocol {
         let proposal = self.reconfiguration.proposal.as_mut().expect("checked above");
         let voters =
             proposal.reports.iter().filter(|(_, status)| status.voted_in.is_some()).count();
+        if !forks && voters < MAJORITY && proposal.eras_begun < ERAS_TO_BEGIN {
+            let (epoch, begun) = (proposal.epoch.first_of_next_era(), proposal.eras_begun + 1);
+            info!(io.host, "proposing {epoch:?} because only {voters} of the five are voters");
+            return self.seal_for(io, epoch, begun, now);
+        }
         sometimes!(io.host, "proposal.quorum_frozen");
         sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
         sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
