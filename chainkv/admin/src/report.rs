@@ -140,15 +140,18 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             Wait::BlankDisks => (
                 format!(
                     "The disks of node {nodes} are BLANK or just restored, and may have held later writes.\n\
-                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied."
+                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied.\n\
+                     So does one that was moved or copied here, or that another has replaced."
                 ),
-                "Run `chainkv recover`. A new cluster needs that too.",
+                "If those nodes have other machines, bring back the ones that served last, or STOP them for good.\n\
+                 Run `chainkv recover` if they are lost. A new cluster needs that too.",
             ),
             Wait::ReplacedProcess => (
                 format!(
-                    "All five nodes are needed, and the process of node {nodes} was REPLACED while it hung."
+                    "All five nodes are needed, and node {nodes} was REPLACED while it hung, or has lost the data of a recovery."
                 ),
-                "Make sure that its replacement is stopped, and restart it.",
+                "Bring back the machines that served last, which may hold the only copy of some writes.\n\
+                 If they are lost for good, run `chainkv recover`.",
             ),
         };
         format!("WAITING ({}). {cause}\n{remedy}", wait.name())
@@ -191,7 +194,7 @@ fn each_wait_is_named_once_with_its_remedy() {
         ("split", "`chainkv recover --keep NODE`"),
         ("only_copies", "restore a backup"),
         ("blank_disks", "Run `chainkv recover`"),
-        ("replaced_process", "restart it"),
+        ("replaced_process", "Bring back the machines that served last"),
     ] {
         let lines = report(wait);
         assert!(

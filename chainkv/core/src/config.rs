@@ -1,7 +1,7 @@
 //! What a replica is told at boot.
 
-use crate::Settings;
 use crate::engine::OpenEngine;
+use crate::{LineageId, Settings};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::fmt;
@@ -14,6 +14,12 @@ pub struct Config {
     pub node: NodeId,
     /// Written to disk, so that a directory of another cluster is refused.
     pub cluster: u64,
+    /// Stands for the machine, the directory's path and the peer address, which no two processes can
+    /// hold at once.
+    pub place: u64,
+    /// What [`Replica::ended_lineages`](crate::Replica::ended_lineages) last gave on this machine. It is
+    /// kept outside the directory, to outlast the loss of that.
+    pub ended_lineages: Vec<LineageId>,
     /// Sizes and timeouts.
     pub settings: Settings,
     /// The operator's word that this machine never stands still with all its clocks. As the tail,

@@ -34,6 +34,7 @@ mod message;
 mod processes;
 mod protocol;
 mod replica;
+mod roster;
 mod settings;
 mod storage;
 mod streams;
@@ -54,6 +55,7 @@ pub use message::{
 pub use processes::Processes;
 pub use protocol::{Role, Wait};
 pub use replica::Replica;
+pub use roster::Roster;
 pub use settings::{SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Contents, DISK_VERSION, Lane, Provenance, Recovered, SegmentFormat,

@@ -8,8 +8,12 @@ use core::fmt;
 
 /// A disk that has missed more forced recoveries than this is taken for an unrelated one.
 const ANCESTORS: usize = 8;
+/// In an ID, this stands for any greater number of open entries too.
+const OPEN_MAX: u64 = 0xffff;
 
-/// Identifies a lineage. It is random, because two recoveries may know nothing of each other.
+/// Identifies a lineage. It is random, because two recoveries may know nothing of each other. Its last
+/// two bytes count the *open* entries of the log that it went on from: those from the first START on
+/// that was not known to have committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LineageId(pub u64);
 
@@ -61,12 +65,13 @@ impl Lineage {
         Lineage { id: LineageId(1), epoch, fork, ancestors }
     };
 
-    /// The lineage that a chain of this `epoch` begins after `fork`.
-    pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position) -> Lineage {
+    /// The lineage that a chain of this `epoch` begins after `fork`, which has so many `open` entries.
+    pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position, open: u64) -> Lineage {
         let mut ancestors = self.ancestors.map(|it| Ancestor { kept: it.kept.min(fork), ..it });
         ancestors.rotate_right(1);
         ancestors[0] = Ancestor { id: self.id, kept: fork };
-        Lineage { id: LineageId(random.max(Lineage::UNRECORDED.id.0 + 1)), epoch, fork, ancestors }
+        let id = LineageId(random.max(OPEN_MAX + 1) & !OPEN_MAX | open.min(OPEN_MAX));
+        Lineage { id, epoch, fork, ancestors }
     }
 
     pub(crate) fn is_child_of(&self, parent: &Lineage) -> bool {
@@ -75,6 +80,17 @@ impl Lineage {
 
     pub(crate) fn descends_from(&self, ancestor: &Lineage) -> bool {
         self.kept_of(ancestor).is_some()
+    }
+
+    /// Whether a log that ends at `last` may hold writes that a recovery lacked, though it ranks below
+    /// what was kept. Only a START that never committed can outrank them.
+    pub(crate) fn may_have_dropped(&self, last: Position) -> bool {
+        let children = [self.id].into_iter().chain(self.ancestors.map(|it| it.id));
+        children.zip(self.ancestors).any(|(child, Ancestor { kept, .. })| {
+            let open = child.0 & OPEN_MAX;
+            let is_beside_open = open == OPEN_MAX || (open > 0 && last.index + open > kept.index);
+            last.epoch < kept.epoch && is_beside_open
+        })
     }
 
     /// The position up to which this lineage has the history of `ancestor`, if it descends from it.

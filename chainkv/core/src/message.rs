@@ -15,7 +15,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 10;
+pub const WIRE_VERSION: u8 = 11;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///
@@ -128,6 +128,13 @@ pub struct Status {
     /// The epoch of the last START that it has synced and that names this process's boot ID. It
     /// cannot have forgotten anything since, and so is a voter.
     pub voted_in: Option<Epoch>,
+    /// Its [`Config::place`](crate::Config::place).
+    pub place: u64,
+    /// The epoch of the last START that its disk logged as a member, and the place in which it did.
+    /// Formats before 4 did not record that.
+    pub joined: Option<(Epoch, u64)>,
+    /// Its machine has served after a recovery that ended this lineage, so a disk must have been lost.
+    pub lacks_recovery: bool,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
     /// An operator has picked its data, as a backup or as one side of a split, and must also order
@@ -179,7 +186,8 @@ pub struct Status {
 }
 
 layout!(struct Status {
-    boot, lineage, promised, last_position, voted_in, blank, restored, has_data, forcing, route,
+    boot, lineage, promised, last_position, voted_in, place, joined, lacks_recovery,
+    blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
     lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, damaged, clocks,
 });

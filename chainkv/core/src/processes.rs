@@ -14,46 +14,88 @@
 //! would hide the new one.
 
 use crate::codec::layout;
-use crate::{BootId, Epoch, Member, NODES};
+use crate::{Epoch, Member, NODES};
 use core::cmp::Reverse;
+use reprise_host::NodeId;
 
-/// For each node, the last two different processes that a CONFIRM has named, with the latest epoch
-/// in which each was named. Whichever process is asked about, one of two is another.
+/// What CONFIRMs have named for each node.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Processes([[Option<(Epoch, BootId)>; 2]; NODES]);
+pub struct Processes {
+    /// The processes of their quorums.
+    boots: Named,
+    /// The places of their chains' members. Only these outlast a restart; see `roster.rs`.
+    pub(crate) places: Named,
+}
 
-layout!(struct Processes { 0 });
+layout!(struct Processes { boots, places });
 
 impl Processes {
+    pub(crate) fn knowing(places: Named) -> Processes {
+        Processes { boots: Named::default(), places }
+    }
+
     pub(crate) fn note(&mut self, epoch: Epoch, process: Member) {
-        self.note_at(process.node.index(), epoch, process.boot);
+        self.boots.note(process.node, epoch, process.boot.0);
     }
 
     pub(crate) fn merge(&mut self, other: &Processes) {
-        for (node, named) in other.0.iter().enumerate() {
-            named.iter().flatten().for_each(|&(epoch, boot)| self.note_at(node, epoch, boot));
-        }
-    }
-
-    fn note_at(&mut self, node: usize, epoch: Epoch, boot: BootId) {
-        let latest = &mut self.0[node];
-        let same = latest.iter().position(|it| it.is_some_and(|(_, known)| known == boot));
-        let slot = &mut latest[same.unwrap_or(1)];
-        *slot = (*slot).max(Some((epoch, boot)));
-        latest.sort_unstable_by_key(|&it| Reverse(it));
+        self.boots.merge(&other.boots, |_| true);
+        self.places.merge(&other.places, |_| true);
     }
 
     /// Whether another process of the same node was named after `epoch`.
     pub(crate) fn is_replaced(&self, process: Member, epoch: Epoch) -> bool {
-        let mut named = self.0[process.node.index()].iter().flatten();
-        named.any(|&(named_in, boot)| boot != process.boot && named_in > epoch)
+        self.boots.has_other_after(process.node, epoch, process.boot.0)
+    }
+}
+
+/// For each node, the last two different IDs that were named, with the latest epoch in which each
+/// was. Whichever ID is asked about, one of two is another.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Named([[Option<(Epoch, u64)>; 2]; NODES]);
+
+layout!(struct Named { 0 });
+
+impl Named {
+    pub(crate) fn note(&mut self, node: NodeId, epoch: Epoch, id: u64) {
+        let latest = &mut self.0[node.index()];
+        let same = latest.iter().position(|it| it.is_some_and(|(_, known)| known == id));
+        let slot = &mut latest[same.unwrap_or(1)];
+        *slot = (*slot).max(Some((epoch, id)));
+        latest.sort_unstable_by_key(|&it| Reverse(it));
+    }
+
+    fn merge(&mut self, other: &Named, is_wanted: impl Fn(Epoch) -> bool) {
+        for (node, named) in (0..).map(NodeId).zip(&other.0) {
+            let wanted = named.iter().flatten().filter(|&&(epoch, _)| is_wanted(epoch));
+            wanted.for_each(|&(epoch, id)| self.note(node, epoch, id));
+        }
+    }
+
+    /// Without what was named after `last`.
+    pub(crate) fn up_to(&self, last: Epoch) -> Named {
+        let mut earlier = Named::default();
+        earlier.merge(self, |epoch| epoch <= last);
+        earlier
+    }
+
+    pub(crate) fn has_other_after(&self, node: NodeId, epoch: Epoch, id: u64) -> bool {
+        let mut named = self.0[node.index()].iter().flatten();
+        named.any(|&(named_in, other)| other != id && named_in > epoch)
+    }
+
+    /// Whether the two differ at most in when each node's latest ID was last named.
+    pub(crate) fn has_same_replacements(&self, other: &Named) -> bool {
+        let without_renewal =
+            |[latest, former]: [Option<(Epoch, u64)>; 2]| (latest.map(|it| it.1), former);
+        self.0.map(without_renewal) == other.0.map(without_renewal)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use reprise_host::NodeId;
+    use crate::BootId;
 
     #[test]
     fn naming_a_process_again_does_not_hide_the_one_that_replaced_it() {

@@ -50,6 +50,11 @@ impl Replica {
         self.protocol.is_never_frozen()
     }
 
+    /// What to keep for [`Config::ended_lineages`], or `None` to keep what was kept before.
+    pub fn ended_lineages(&self) -> Option<impl Iterator<Item = crate::LineageId> + Clone> {
+        self.protocol.ended_lineages()
+    }
+
     /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
     pub fn status(&self) -> String {
         self.protocol.describe()

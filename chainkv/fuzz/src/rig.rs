@@ -67,6 +67,8 @@ pub fn config(node: usize, settings: Settings) -> Config {
     Config {
         node,
         cluster,
+        place: 0,
+        ended_lineages: Vec::new(),
         settings,
         never_frozen: true,
         secrets,

@@ -65,7 +65,7 @@ impl Log {
     }
 
     fn replay(&mut self, batch: Batch<Vec<Entry>>, checkpoint: u64) -> Result<(), StorageError> {
-        let Batch { number, promised, lineage, blank, after, entries } = batch;
+        let Batch { number, promised, lineage, blank, after, entries, .. } = batch;
         if let Some(last) = self.batch_number.replace(number).filter(|last| last + 1 != number) {
             return Err(StorageError::Damaged(format!("the log lacks batch {}", last + 1)));
         }

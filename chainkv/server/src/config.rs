@@ -118,7 +118,7 @@ impl NodeFile {
         Ok(toml::from_str(&std::fs::read_to_string(path)?)?)
     }
 
-    /// Reads and checks a file, and those that it names.
+    /// Reads and checks a file, and those that it names. Only `serve` adds what the machine knows.
     pub fn load(path: &Path) -> Result<(Setup, Config)> {
         let load = || {
             let (file, folder) = (NodeFile::read(path)?, path.parent().unwrap_or(Path::new("")));
@@ -136,7 +136,16 @@ impl NodeFile {
             let (setup, settings) = (file.setup(folder)?, settings(&file.settings)?);
             let (node, cluster, open_engine) = (setup.node, setup.cluster, chainkv_engine::open);
             let never_frozen = file.never_frozen;
-            let config = Config { node, cluster, settings, never_frozen, secrets, open_engine };
+            let config = Config {
+                node,
+                cluster,
+                place: 0,
+                ended_lineages: Vec::new(),
+                settings,
+                never_frozen,
+                secrets,
+                open_engine,
+            };
             anyhow::Ok((setup, config))
         };
         load().with_context(|| format!("cannot use {}", path.display()))

@@ -4,6 +4,7 @@ mod allocator;
 mod commands;
 mod config;
 mod credentials;
+mod machine;
 mod supervisor;
 mod terminal;
 

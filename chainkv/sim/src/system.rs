@@ -165,6 +165,8 @@ impl System for ChainKv {
         let config = Config {
             node: NodeId(0),
             cluster: CLUSTER,
+            place: 0,
+            ended_lineages: Vec::new(),
             settings,
             never_frozen: false,
             secrets,
@@ -188,7 +190,8 @@ impl System for ChainKv {
             let draw = Rng::new(host.now().0.as_micros()).below(100);
             let machine = host.machine().expect("the simulator offers machines");
             let never_frozen = draw < machine.setting("never_frozen_percent");
-            let mut config = Config { node, never_frozen, ..config.clone() };
+            let place = machine.predecessors() as u64;
+            let mut config = Config { node, place, never_frozen, ..config.clone() };
             let planned = Settings::ALL.iter().map(|info| (info.name, machine.setting(info.name)));
             for (name, value) in planned.chain(wrong_settings.iter().copied()) {
                 config.settings.set(name, value).expect("the plan is valid");

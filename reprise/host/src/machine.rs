@@ -119,6 +119,9 @@ pub trait Machine: crate::Scheduling {
     /// How many machines the network has.
     fn machines(&self) -> usize;
 
+    /// How many machines stood for this node before this one, and were replaced by spares.
+    fn predecessors(&self) -> usize;
+
     /// A thread's next choice, which the search may steer. If the plan holds it back, this says how
     /// long to wait before asking again.
     fn choose(&mut self, thread: u32) -> Result<u64, Span>;

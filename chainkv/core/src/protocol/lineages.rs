@@ -8,7 +8,7 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Status};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -43,6 +43,16 @@ struct Claim {
 impl Protocol {
     pub(crate) fn lineage(&self) -> &Lineage {
         self.store.log.lineage()
+    }
+
+    /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
+    pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
+        let ancestors = self.lineage().ancestors.iter().map(|it| it.id);
+        self.voted_in.map(|_| ancestors.filter(|&id| id != LineageId::default()))
+    }
+
+    pub(super) fn lacks_recovery(&self) -> bool {
+        self.voted_in.is_none() && self.store.config.ended_lineages.contains(&self.lineage().id)
     }
 
     /// The peers that have been heard from lately, of any lineage.
@@ -258,7 +268,9 @@ impl Protocol {
             self.promise(io, Epoch { counter: promised.counter + 1, proposer: self.me.boot });
         }
         if self.membership.is_none() {
-            self.processes = Default::default();
+            // Later epochs of the old lineage mean nothing in the new one.
+            self.processes = Processes::knowing(self.processes.places.up_to(lineage.epoch));
+            self.store.log.note_places(self.processes.places);
         }
         self.catch_up.stop();
         self.enter_lineage(io, lineage);
@@ -275,7 +287,7 @@ impl Protocol {
     /// Whether this node followed its lineage in place, with a log that only ranks below the fork. That
     /// need not be a prefix, and an earlier lineage may have committed what it has beyond one.
     fn may_hold_lost_writes(&self) -> bool {
-        self.store.log.last().epoch < self.lineage().fork.epoch && self.store.has_had_clients()
+        self.lineage().may_have_dropped(self.store.log.last()) && self.store.has_had_clients()
     }
 
     pub(super) fn set_aside_before_cut(

@@ -90,6 +90,7 @@ impl Protocol {
         );
         sometimes!(io.host, "recovery.done");
         io.outbox.lineage = log.lineage().id;
+        let processes = Processes::knowing(log.roster().places);
         Protocol {
             me,
             route: None,
@@ -99,7 +100,7 @@ impl Protocol {
             log_room: LogRoom::Enough,
             store,
             voted_in: None,
-            processes: Processes::default(),
+            processes,
             lineages: Lineages::default(),
             keep: None,
             membership: None,
@@ -447,6 +448,9 @@ impl Protocol {
             promised: log.promised(),
             last_position: log.last_position(),
             voted_in: self.voted_in,
+            place: self.store.config.place,
+            joined: log.roster().joined,
+            lacks_recovery: self.lacks_recovery(),
             blank: log.is_blank(),
             restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),

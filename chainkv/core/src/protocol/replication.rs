@@ -176,6 +176,7 @@ impl Protocol {
             sometimes!(io.host, "start.appended");
             // In the same batch as the START, so that no crash leaves a member's disk blank.
             self.store.log.clear_blank();
+            self.store.log.join(chain.epoch, self.store.config.place);
         }
         self.store.log.append(entry);
     }

@@ -2,9 +2,10 @@
 
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
-use super::reconfiguration::quorum::{can_be_forced, counts_among_five, is_replaced};
+use super::reconfiguration::quorum::{can_be_forced, counted_among_five, is_replaced};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::{NODES, Status};
+use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId};
 
 /// Something that the nodes will not mend by themselves.
@@ -18,9 +19,9 @@ pub enum Wait {
     Split,
     /// Every disk is blank, and what they have copied may be a part of the data.
     OnlyCopies,
-    /// Three or more disks are blank or restored, and could have held a newer chain.
+    /// Three or more disks are blank, restored, replaced or moved, and could have held a newer chain.
     BlankDisks,
-    /// All five are needed, and one is a process that another has replaced.
+    /// All five are needed, and one is a process that another has replaced, or that has lost a recovery.
     ReplacedProcess,
 }
 
@@ -73,7 +74,9 @@ impl Protocol {
         });
         let used = nodes().find(|(_, it)| !it.blank);
         let has_only_copies = can_be_forced(nodes().map(|(_, it)| it)).is_err();
-        let uncounted = those(&|_, it| !counts_among_five(it));
+        let counted = counted_among_five(&nodes().collect::<Vec<_>>(), &self.processes);
+        let replaced = those(&|node, it| is_replaced((node, it), &self.processes));
+        let uncounted = those(&|node, _| !counted.contains(node) && !replaced.contains(node));
         let lacks_disks = uncounted.iter().count() > NODES - MAJORITY;
         // Each remedy may end the waits after it.
         [
@@ -81,7 +84,10 @@ impl Protocol {
             (Wait::Split, used.map(|(_, it)| rivals_of(it)).unwrap_or_default()),
             (Wait::OnlyCopies, those(&|_, it| has_only_copies && it.has_data)),
             (Wait::BlankDisks, if lacks_disks { uncounted } else { NodeSet::default() }),
-            (Wait::ReplacedProcess, those(&|node, it| is_replaced((node, it), &self.processes))),
+            (
+                Wait::ReplacedProcess,
+                those(&|node, it| replaced.contains(node) || it.lacks_recovery),
+            ),
         ]
         .into_iter()
         .find_map(|(wait, nodes)| about(wait, nodes))

@@ -5,7 +5,8 @@ use super::segments::{self, Follows, LogFiles, LogRange, Place, ReadError, Segme
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
-use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
+use crate::processes::Named;
+use crate::{Chain, Command, Entry, Epoch, Lineage, Position, Roster};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -23,6 +24,8 @@ pub(crate) struct Log {
     durable: u64,
     /// Whether something other than new entries is waiting to be written.
     dirty: bool,
+    /// The number of the first batch with the present roster, if that has changed since the boot.
+    roster_batch: u64,
     /// The batch being synced, and the last index that it holds.
     syncing: Option<(Place, u64)>,
     /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
@@ -46,6 +49,7 @@ struct Contents {
     starts: Vec<Position>,
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
+    roster: Roster,
 }
 
 impl Contents {
@@ -102,6 +106,7 @@ impl Contents {
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
+        self.roster = batch.roster.unwrap_or(self.roster);
         let follows = if self.contains(batch.after) {
             self.truncate(batch.after);
             Follows::Log
@@ -137,6 +142,7 @@ impl Log {
             contents,
             durable,
             dirty: false,
+            roster_batch: 0,
             syncing: None,
             awaits_snapshot: false,
             unread: None,
@@ -232,6 +238,14 @@ impl Log {
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.contents.roster
+    }
+
+    pub(crate) fn is_roster_durable(&self) -> bool {
+        self.roster_batch + u64::from(self.syncing.is_some()) <= self.contents.batch_number
     }
 
     pub(crate) fn promised(&self) -> Epoch {
@@ -333,6 +347,23 @@ impl Log {
         self.dirty = true;
     }
 
+    /// Records that the next entry is the START of a chain that has this directory.
+    pub(crate) fn join(&mut self, epoch: Epoch, place: u64) {
+        self.set_roster(Roster { joined: Some((epoch, place)), ..*self.roster() });
+    }
+
+    /// Costs a sync only if some node has changed its place.
+    pub(crate) fn note_places(&mut self, places: Named) {
+        if !self.roster().places.has_same_replacements(&places) {
+            self.set_roster(Roster { places, ..*self.roster() });
+        }
+    }
+
+    fn set_roster(&mut self, roster: Roster) {
+        (self.contents.roster, self.roster_batch) = (roster, self.contents.batch_number + 1);
+        self.dirty = true;
+    }
+
     pub(crate) fn clear_blank(&mut self) {
         self.contents.blank = false;
         self.dirty = true;
@@ -382,8 +413,9 @@ impl Log {
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
-        let batch = Batch { number, promised, lineage: contents.lineage, blank, after, entries };
-        let place = self.segments.write(host, &batch, segment_bytes);
+        let (lineage, roster) = (contents.lineage, Some(contents.roster));
+        let batch = Batch { number, promised, lineage, blank, after, entries, roster };
+        let place = self.segments.write(host, batch, number == self.roster_batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;
     }

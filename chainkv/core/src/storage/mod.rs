@@ -154,6 +154,12 @@ impl Store {
         self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
     }
 
+    /// How many entries the log has from the first START on that is not known to have committed.
+    pub(crate) fn open_entries(&self) -> u64 {
+        let uncommitted = self.log.unapplied_after(self.committed);
+        uncommitted.skip_while(|entry| !matches!(entry, Entry::Start(_))).count() as u64
+    }
+
     /// Whether the data is just what was restored from a backup.
     pub(crate) fn is_backup(&self) -> bool {
         self.restored_to == Some(self.log.last())

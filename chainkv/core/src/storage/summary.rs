@@ -1,13 +1,16 @@
 //! What a checkpoint holds besides keys.
 
 use super::directory::STATE;
-use super::version::{self, DISK_VERSION};
+use super::version;
 use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
 use alloc::format;
 use alloc::vec::Vec;
 use reprise_host::NodeId;
+
+/// The format in which the layout of checkpoints last changed.
+const VERSION: u32 = 3;
 
 /// The replicated state other than keys. It is the same on every replica at the same position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -60,7 +63,7 @@ layout!(struct Owner { version, cluster, node });
 
 impl Owner {
     pub(super) fn of(config: &Config) -> Owner {
-        Owner { version: DISK_VERSION, cluster: config.cluster, node: config.node }
+        Owner { version: VERSION, cluster: config.cluster, node: config.node }
     }
 }
 
@@ -111,7 +114,7 @@ impl Summary {
         // Every format puts its version first.
         match codec::take(&mut { bytes }) {
             None | Some(0) => return Err(unreadable()),
-            Some(DISK_VERSION) => {}
+            Some(VERSION) => {}
             Some(other) => return Err(version::unknown(STATE, other)),
         }
         let owner: Owner = codec::take(&mut bytes).ok_or_else(unreadable)?;

@@ -1,7 +1,8 @@
 //! The version of the disk's format.
 //!
-//! The checkpoint and each segment name their own version. This crate reads only the present one,
-//! and refuses any other before anything is changed. To change what is stored, or what an entry does:
+//! The checkpoint and each segment name the format in which their layout last changed. This crate reads
+//! only those layouts, and refuses any other before anything is changed.
+//! To change what is stored, or what an entry does:
 //!
 //! 1. Raise [`DISK_VERSION`], unless it has been raised since the last release.
 //! 2. Give `chainkv/old-formats` a decoder for the old bytes. Backups hold them for good.
@@ -14,7 +15,7 @@ use crate::{Lineage, Position};
 use alloc::format;
 
 /// The format that this program writes.
-pub const DISK_VERSION: u32 = 3;
+pub const DISK_VERSION: u32 = 4;
 
 /// Refuses a file of another version.
 pub(super) fn unknown(file: &str, version: u32) -> StorageError {

@@ -2,6 +2,7 @@
 
 use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
+use crate::machine::{self, EndedLineages};
 use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica, is_half_restored};
@@ -38,6 +39,9 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
     let (setup, mut config) = NodeFile::load(&arguments.file)?;
+    let ended = EndedLineages::read(&arguments.file)?;
+    config.ended_lineages = ended.ids.clone();
+    config.place = machine::place(&arguments.file, &setup.directory)?;
     let log = Log(setup.node);
     let clients_max = reprise_host::os::clients_max() as u64;
     if clients_max < config.settings.connections_max {
@@ -60,7 +64,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let Err(error) = reprise_host::os::run(&setup, |host| match boot(host, config) {
         Ok(replica) => {
             is_booting.store(false, Ordering::SeqCst);
-            Some(Server { replica, is_terminated })
+            Some(Server { replica, is_terminated, ended })
         }
         // A restart would not help, so the usual exit status would mislead.
         Err(StorageError::Foreign(why)) => {
@@ -92,6 +96,7 @@ fn boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
 struct Server {
     replica: Replica,
     is_terminated: Arc<AtomicBool>,
+    ended: EndedLineages,
 }
 
 impl Node for Server {
@@ -100,6 +105,10 @@ impl Node for Server {
             self.replica.begin_stop(host);
         }
         self.replica.handle(host, event);
+        // This waits for the disk once in each recovery, so that the chain does not run ahead of it.
+        if let Some(Err(error)) = self.replica.ended_lineages().map(|ids| self.ended.keep(ids)) {
+            host.log(Level::Warn, format_args!("only the data records the recovery: {error:#}"));
+        }
         if self.replica.has_stopped() {
             host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
             Log::flush();

@@ -4,6 +4,7 @@ mod backups;
 mod full_disk;
 mod harness;
 mod killing;
+mod machines;
 mod open_files;
 mod operating;
 mod pipelines;

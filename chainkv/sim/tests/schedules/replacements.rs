@@ -1,6 +1,8 @@
 //! A node that hung, was replaced, and resumes.
 
-use crate::lab::Lab;
+use crate::lab::{ALL, Lab};
+use crate::random::{Counter, seeds};
+use crate::waits::assert_waits;
 use reprise::Span;
 
 const OLD: usize = 4;
@@ -86,4 +88,98 @@ fn a_replaced_process_does_not_make_up_all_five() {
     assert_eq!(lab.persist(2, "GET key"), None);
     lab.split(&[&[0, 1, 2, 3, NEW]]);
     assert_eq!(lab.get(2, "key"), "acknowledged");
+}
+
+/// Leaves a write on the replacement alone, which is off. Nodes 2 and 3 know of it only from their disks.
+fn lose_the_rest_of_its_chain(lab: &mut Lab) {
+    lab.kill(&[2, 3]);
+    lab.await_chain(&[0, 1, NEW]);
+    lab.set(0, "key", "acknowledged");
+    lab.kill(&[NEW]);
+    lab.wipe(&[0, 1]);
+    lab.split(&[&[0, 1, 2, 3, OLD]]);
+    lab.start(&[0, 1, 2, 3]);
+}
+
+fn only_the_replacement_makes_up_five(lab: &mut Lab) {
+    assert_eq!(lab.persist(2, "GET key"), None);
+    assert_waits(lab, &[0, 1, 2, 3, OLD], "blank_disks n0,n1,n4");
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[NEW]);
+    assert_eq!(lab.get(2, "key"), "acknowledged");
+}
+
+#[test]
+fn a_replaced_process_is_known_after_all_others_have_restarted() {
+    let mut lab = with_node_4_replaced();
+    lose_the_rest_of_its_chain(&mut lab);
+    lab.resume(&[OLD]);
+    only_the_replacement_makes_up_five(&mut lab);
+}
+
+#[test]
+fn a_replaced_machine_that_boots_again_is_known_after_logs_are_trimmed() {
+    let mut lab = with_node_4_replaced();
+    (0..100).for_each(|_| lab.set(2, "filler", &"v".repeat(200)));
+    lose_the_rest_of_its_chain(&mut lab);
+    lab.start(&[OLD]);
+    only_the_replacement_makes_up_five(&mut lab);
+}
+
+#[test]
+fn nodes_that_only_confirmed_a_replacement_know_of_it_after_a_restart() {
+    let mut lab = Lab::new(1);
+    lab.settings.join_lag_entries = 16;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    lab.split(&[&[0, 1, OLD], &[2, 3]]);
+    lab.await_chain(&[0, 1, OLD]);
+    (0..50).for_each(|_| lab.set(0, "key", "early"));
+    // Node 3 can copy nothing, and so stays out. Node 2 is rolled back.
+    let early = lab.disk(2);
+    lab.lose(|_, to, kind| to == 3 && ["fetched", "snapshot_offer"].contains(&kind));
+    lab.kill(&[OLD]);
+    lab.add_machine(4);
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[NEW]);
+    lab.await_chain(&[0, 1, 2, NEW]);
+    lab.put_disk(2, &early);
+    lose_the_rest_of_its_chain(&mut lab);
+    lab.lose(|_, _, _| false);
+    lab.start(&[OLD]);
+    only_the_replacement_makes_up_five(&mut lab);
+}
+
+/// Three nodes have two machines, of which either may stand for them, and any disk may be emptied.
+#[test]
+fn no_order_of_wipes_and_replacements_loses_a_count() {
+    for seed in seeds() {
+        println!("seed {seed}");
+        let (mut lab, mut random) = (Lab::founded(seed), fastrand::Rng::with_seed(seed));
+        let (spares, mut counter) =
+            ([2, 3, 4].map(|node| lab.add_machine(node)), Counter::default());
+        let mut present = ALL;
+        lab.split(&[&present]);
+        for _ in 0..40 {
+            let node = random.usize(..5);
+            match random.u8(..10) {
+                0 => lab.wipe(&[present[node]]),
+                1 | 2 => lab.kill(&[present[node]]),
+                3..=5 if node >= 2 => {
+                    lab.pause(&[present[node]]);
+                    present[node] = node + spares[node - 2] - present[node];
+                    lab.split(&[&present]);
+                    lab.resume(&present);
+                }
+                6 => lab.start(&present),
+                _ => {
+                    let off: Vec<_> =
+                        present.into_iter().filter(|&it| !lab.is_running(it)).collect();
+                    lab.start(&off);
+                }
+            }
+            counter.load(&mut lab, present[random.usize(..5)], Span::millis(random.u64(..4_000)));
+        }
+        assert!(lab.exits().is_empty());
+    }
 }

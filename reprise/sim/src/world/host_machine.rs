@@ -30,6 +30,10 @@ impl Machine for Context<'_, '_> {
         self.world.first_replaced.into()
     }
 
+    fn predecessors(&self) -> usize {
+        self.world.predecessors(self.node)
+    }
+
     fn choose(&mut self, thread: u32) -> Result<u64, Span> {
         let value = self.world.choose(self.node, thread)?;
         if self.is_alive() {

@@ -121,6 +121,14 @@ impl World<'_> {
         self.machine_ids().nth(usize::from(self.first_replaced) + self.replaced.len())
     }
 
+    /// How many machines stood for a machine's node before it did.
+    pub fn predecessors(&self, machine: NodeId) -> usize {
+        let node =
+            self.replaced.iter().find(|it| it.machine == machine).map_or(machine, |it| it.node);
+        let earlier = self.replaced.iter().take_while(|it| it.machine != machine);
+        earlier.filter(|it| it.node == node).count()
+    }
+
     /// Moves a node's machine to the number `old` and hangs it. The spare is left to be booted.
     pub fn replace(&mut self, node: NodeId, old: NodeId, fault: usize) {
         let Action::Spare { hangs_for, .. } = self.faults[fault].fault.action else {

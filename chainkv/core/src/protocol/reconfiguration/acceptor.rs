@@ -14,6 +14,8 @@ pub(super) enum PendingReply {
     Report { proposer: NodeId },
     /// Its confirmation as a member of `chain`, once it holds exactly `log`.
     Join { chain: Chain, log: Position },
+    /// Its confirmation from outside the chain, once the members' places are durable.
+    Confirm { head: NodeId },
 }
 
 impl Protocol {
@@ -78,16 +80,26 @@ impl Protocol {
             // nodes could carry on the old one as well.
             self.voted_in = None;
         }
+        self.store.log.note_places(self.processes.places);
         if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
             self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });
             self.catch_up.wake();
+        } else if self.membership.is_none() && !self.store.log.is_roster_durable() {
+            self.reconfiguration.pending_reply =
+                Some(PendingReply::Confirm { head: chain.route().head });
         } else if !buggify!(io.host, "confirm.ignore") {
             io.send(chain.route().head, Message::Confirmed { epoch: chain.epoch });
         }
     }
 
     pub(in crate::protocol) fn advance_pending_reply(&mut self, io: &mut Io<'_>) {
+        if let Some(PendingReply::Confirm { head }) = self.reconfiguration.pending_reply
+            && self.store.log.is_roster_durable()
+        {
+            self.reconfiguration.pending_reply = None;
+            io.send(head, Message::Confirmed { epoch: self.store.log.promised() });
+        }
         if self.reconfiguration.pending_reply.is_none() || !self.store.log.is_settled() {
             return;
         }

@@ -106,6 +106,10 @@ impl Proposal {
             }
             Phase::Confirming { chain, log, waiting_for, .. } => {
                 let quorum: Vec<Member> = self.reports.iter().map(member).collect();
+                let mut processes = processes.clone();
+                for report in self.reports.iter().filter(|it| chain.members.contains(&member(it))) {
+                    processes.places.note(report.0, chain.epoch, report.1.place);
+                }
                 for node in waiting_for.iter() {
                     let (chain, quorum) = (chain.clone(), quorum.clone());
                     let (processes, forks) = (processes.clone(), self.forks);
@@ -350,7 +354,8 @@ impl Protocol {
         let (chain, fork) = (chain.clone(), forks.then_some(*log));
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
         if let Some(fork) = fork {
-            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
+            let open = self.store.open_entries();
+            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork, open);
             // This comes first, since peers may hear of the lineage just before a crash.
             emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
             self.enter_lineage(io, lineage);

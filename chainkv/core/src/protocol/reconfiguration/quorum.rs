@@ -1,8 +1,9 @@
 //! Which sets of nodes may form a chain.
 
 use super::ForceError;
-use crate::chain::MAJORITY;
-use crate::{Member, NODES, Processes, Status};
+use crate::chain::{MAJORITY, NodeSet};
+use crate::{Epoch, Member, NODES, Processes, Status};
+use alloc::vec::Vec;
 use reprise_host::NodeId;
 
 /// Whether these nodes are sure to hold, between them, everything that was ever committed.
@@ -10,12 +11,10 @@ pub(super) fn is_quorum<'a>(
     nodes: impl Iterator<Item = (NodeId, &'a Status)>,
     processes: &Processes,
 ) -> bool {
-    let (mut present, mut voters, mut used) = (0, 0, 0);
-    for (_, node) in nodes.filter(|&node| !is_replaced(node, processes)) {
-        present += 1;
-        voters += usize::from(node.voted_in.is_some());
-        used += usize::from(counts_among_five(node));
-    }
+    let nodes: Vec<_> = nodes.filter(|&node| !is_replaced(node, processes)).collect();
+    let voters = nodes.iter().filter(|(_, node)| node.voted_in.is_some()).count();
+    let present = nodes.iter().filter(|(_, node)| !node.lacks_recovery).count();
+    let used = counted_among_five(&nodes, processes).iter().count();
     // With three blank or restored disks, a whole newer chain could have lived on them.
     voters >= MAJORITY || (present == NODES && used >= MAJORITY)
 }
@@ -29,8 +28,20 @@ pub(in crate::protocol) fn is_replaced(
     status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
 }
 
-pub(in crate::protocol) fn counts_among_five(node: &Status) -> bool {
-    is_used(node) && !node.restored
+/// The nodes whose disks answer for all that those nodes have done; see `roster.rs`.
+pub(in crate::protocol) fn counted_among_five(
+    nodes: &[(NodeId, &Status)],
+    processes: &Processes,
+) -> NodeSet {
+    let used = || nodes.iter().filter(|(_, node)| is_used(node) && !node.restored);
+    let joined = |node: &Status| node.joined.unwrap_or((Epoch::default(), node.place));
+    let has_cluster_moved = used().all(|(_, node)| joined(node).1 != node.place);
+    let answers = |&&(node, status): &&(NodeId, &Status)| {
+        let (epoch, place) = joined(status);
+        (place == status.place || has_cluster_moved)
+            && !processes.places.has_other_after(node, epoch, place)
+    };
+    used().filter(answers).map(|&(node, _)| node).collect()
 }
 
 /// Earlier programs did not make a disk blank when it gave its data up.
