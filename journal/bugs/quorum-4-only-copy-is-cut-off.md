@@ -9,14 +9,17 @@ Found by the outside check of quorums.
 A log that ranks below the fork follows in place. But a lower rank does not make it a prefix.
 
 ## Fix
-A node whose log ends before the fork's epoch sets its files aside before a copy cuts a request off that log.
+A lineage's ID says how far before the fork the first START lies that was not known to have committed. A node whose log ends beside those entries, in an earlier epoch, sets its files aside before a copy cuts a request off that log.
 A snapshot loses the write in the same way, and does not show what it replaces. So the node also sets its files aside before it takes a serving chain's snapshot.
+
+What failed: doubting every log that ends before the fork's epoch made nodes exit that were merely rolled back.
+Having the head wait for its START to commit would make the doubt exact, but changes every chain's start, and a fault test could no longer build its dead end.
 
 Rejected by argument: refusing to follow in place. Three disks that were merely rolled back would become blank, and leave no quorum.
 For that reason a snapshot still replaces such a log while no chain serves. A node that returns before the recovery also still cuts its log, as in any chain change.
 
 ## Cost
-A node that missed a chain change and a recovery, and needs a snapshot, exits once and keeps `superseded.*` files that may hold nothing new.
+A node that missed a recovery and a chain change since the survivor's last checkpoint, and needs a snapshot, may exit once and keep `superseded.*` files that may hold nothing new.
 
 ## Test
 The two tests `a_write_that_a_recovery_lacked_is_set_aside_*`, in `chainkv/sim/tests/schedules/dead_ends.rs`.

@@ -23,7 +23,7 @@ use reprise_host::NodeId;
 pub struct Processes {
     /// The processes of their quorums.
     boots: Named,
-    /// The places of their chains' members. Only these outlast a restart; see `roster.rs`.
+    /// Where those ran. Only these outlast a restart; see `roster.rs`.
     pub(crate) places: Named,
 }
 

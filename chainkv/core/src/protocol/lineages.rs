@@ -264,7 +264,9 @@ impl Protocol {
         emit!(io.host, CheckEvent::LineageFollowed);
         let promised = self.store.log.promised();
         let is_engaged = self.membership.is_some() || self.reconfiguration.is_under_way();
-        if is_engaged && promised != lineage.epoch {
+        // Otherwise `has_confirmed` would take this node for one that helped to begin the lineage it leaves.
+        let would_return = promised == self.lineage().epoch && self.lineage().is_child_of(&lineage);
+        if (is_engaged || would_return) && promised != lineage.epoch {
             self.promise(io, Epoch { counter: promised.counter + 1, proposer: self.me.boot });
         }
         if self.membership.is_none() {

@@ -82,6 +82,8 @@ pub(in crate::protocol) struct ReadMeter {
     began: Option<Instant>,
     /// How many more may begin before the next tick.
     allowed: u32,
+    /// Whether peers are timing reads too. A probe that outlasts that has nothing to be compared with.
+    is_wanted: bool,
     /// The longest that ended within one tick: the last tick in which any did.
     longest: Span,
     has_ticked: bool,
@@ -90,6 +92,7 @@ pub(in crate::protocol) struct ReadMeter {
 impl ReadMeter {
     pub(super) fn tick(&mut self, is_wanted: bool) {
         (self.allowed, self.has_ticked) = (if is_wanted { PROBES_PER_TICK } else { 0 }, true);
+        self.is_wanted = is_wanted;
         if !is_wanted {
             self.longest = Span::ZERO;
         }
@@ -112,7 +115,7 @@ impl ReadMeter {
     }
 
     pub(super) fn latency(&self, now: Instant) -> Span {
-        self.longest.max(now.since(self.began.unwrap_or(now)))
+        self.longest.max(now.since(self.began.filter(|_| self.is_wanted).unwrap_or(now)))
     }
 }
 

@@ -14,7 +14,7 @@ pub(super) enum PendingReply {
     Report { proposer: NodeId },
     /// Its confirmation as a member of `chain`, once it holds exactly `log`.
     Join { chain: Chain, log: Position },
-    /// Its confirmation from outside the chain, once the members' places are durable.
+    /// Its confirmation from outside the chain, once the quorum's places are durable.
     Confirm { head: NodeId },
 }
 

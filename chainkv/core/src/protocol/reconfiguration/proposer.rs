@@ -107,8 +107,8 @@ impl Proposal {
             Phase::Confirming { chain, log, waiting_for, .. } => {
                 let quorum: Vec<Member> = self.reports.iter().map(member).collect();
                 let mut processes = processes.clone();
-                for report in self.reports.iter().filter(|it| chain.members.contains(&member(it))) {
-                    processes.places.note(report.0, chain.epoch, report.1.place);
+                for (node, status) in &self.reports {
+                    processes.places.note(*node, chain.epoch, status.place);
                 }
                 for node in waiting_for.iter() {
                     let (chain, quorum) = (chain.clone(), quorum.clone());
