@@ -509,7 +509,9 @@ fn keeping_a_restored_node_keeps_its_backup_beside_a_forgotten_directory() {
     let position = |node| field(port + node, "last_position");
     eventually("a blank node copies the forgotten one", || position(0) == position(4));
 
-    let recovery = std::thread::spawn(move || on_ports("recover --keep 2", port, "recover\n"));
+    let recovery = std::thread::spawn(move || {
+        feed(chainkv().args(["recover", "--keep", "2", "--port", &port.to_string()]), "recover\n")
+    });
     eventually("the recovery ends", || {
         for node in 0..5 {
             let process = nodes.processes[usize::from(node)].as_mut().unwrap();

@@ -59,6 +59,7 @@ fn two_empty_disks_and_an_image_do_not_replace_three_voters() {
     let ([first, spare], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(10));
     let nodes = founded(&first, port);
     nodes[..3].iter().for_each(|node| signal(node.0.id(), Signal::STOP));
+    eventually("the chain stops", || field(port + 3, "wait") == "absent_nodes");
     copy_directory(&first, &spare, 2);
     let point = |folder: &TempDir, node: u16, peers: &[u16], from: u16, to: u16| {
         let file = folder.path().join(format!("{node}.toml"));
