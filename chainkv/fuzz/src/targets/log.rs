@@ -18,7 +18,7 @@ static FILES: LazyLock<[Vec<u8>; 2]> = LazyLock::new(|| {
 });
 
 /// After a first byte that is even, the input is the file. After an odd one it is bodies of
-/// batches, each after a byte with its length, and they are given frames with true checksums.
+/// batches, each after two bytes with its length, and they are given frames with true checksums.
 pub fn run(input: &[u8]) {
     let Some((manner, bytes)) = input.split_first() else { return };
     let disk = Arc::new(Memory::default());
@@ -40,9 +40,9 @@ fn format() -> SegmentFormat {
 
 fn frame(mut bodies: &[u8]) -> Vec<u8> {
     let (mut log, mut frame) = (FILES[1][..format().first_offset()].to_vec(), Vec::new());
-    while let Some((&length, rest)) = bodies.split_first() {
+    while let Some((&length, rest)) = bodies.split_first_chunk() {
         let body;
-        (body, bodies) = rest.split_at(rest.len().min(length.into()));
+        (body, bodies) = rest.split_at(rest.len().min(u16::from_le_bytes(length).into()));
         format().frame(log.len() as u64, &mut frame, |buffer| buffer.extend(body));
         log.extend(&frame);
     }
@@ -53,7 +53,7 @@ fn frame(mut bodies: &[u8]) -> Vec<u8> {
 pub fn examples() -> Vec<Vec<u8>> {
     let (log, mut bodies, mut offset) = (&FILES[1], vec![1], format().first_offset());
     while let Some((body, size)) = format().body(&log[offset..], offset as u64) {
-        bodies.push(u8::try_from(body.len()).expect("the batches are small"));
+        bodies.extend(u16::try_from(body.len()).expect("the batches are small").to_le_bytes());
         bodies.extend(body);
         offset += size;
     }

@@ -252,3 +252,18 @@ fn a_replaced_process_that_is_needed_is_named_and_a_restart_ends_the_wait() {
     lab.start(&[4]);
     lab.await_chain(&ALL);
 }
+
+/// A lineage remembers eight ancestors.
+#[test]
+#[should_panic(expected = "says split")]
+fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.kill(&[4]);
+    for _ in 0..10 {
+        lab.start(&ALL[..4]);
+        lab.recover(&ALL[..4]);
+    }
+    lab.start(&[4]);
+    assert_waits(&mut lab, &ALL, "none");
+}
