@@ -140,7 +140,8 @@ impl Workload {
 
     /// How many orders to recover it has sent without `chainkv recover`.
     pub fn orders(&self) -> u32 {
-        self.hasty_operator.orders as u32 + self.operator.orders
+        let at_rest = self.status_client.as_ref().map_or(0, |it| it.orders);
+        self.hasty_operator.orders as u32 + self.operator.orders + at_rest
     }
 
     /// When clients last saw the store move closer to recovery, unless it has recovered. It is put

@@ -16,6 +16,8 @@ const BAD_POLLS_MIN: u32 = 3;
 pub struct StatusClient {
     password: Option<&'static str>,
     visits: usize,
+    /// How many of its orders to recover were not refused.
+    pub(super) orders: u32,
     nodes: [NodeState; NODES],
 }
 
@@ -31,7 +33,7 @@ struct NodeState {
 
 impl StatusClient {
     pub fn new(password: Option<&'static str>) -> StatusClient {
-        StatusClient { password, visits: 0, nodes: Default::default() }
+        StatusClient { password, visits: 0, orders: 0, nodes: Default::default() }
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -43,6 +45,7 @@ impl StatusClient {
         let Some((chain, _)) = chains.current().filter(|_| chains.is_whole()) else { return };
         let node = NodeId((self.visits % NODES) as u8);
         self.visits += 1;
+        self.orders += 1;
         let visited = &mut self.nodes[node.index()];
         visited.conn.into_iter().for_each(|conn| clients.close(conn));
         let conn = clients.connect(FIRST_OWN_CLIENT, node);
@@ -91,7 +94,10 @@ impl StatusClient {
                     let line = replies::false_line(node, chains, &status);
                     visited.problem = line.map(|line| ("status is false", format!("said {line}")));
                 }
-                (Some(1), Frame::Error(_)) => visited.end(node)?,
+                (Some(1), Frame::Error(_)) => {
+                    self.orders -= 1;
+                    visited.end(node)?;
+                }
                 (Some(1), Frame::Status(_)) => {
                     let what = "obeyed CHAINKV RECOVER".into();
                     visited.problem = Some(("recovery forced on a serving chain", what));
