@@ -8,6 +8,7 @@ mod build_choice;
 mod campaign_choice;
 mod commands;
 mod context;
+mod evidence;
 mod farm;
 mod gate;
 mod ignored;
@@ -15,7 +16,6 @@ mod installation;
 mod jobs;
 mod lines;
 mod profile;
-mod recorded_failures;
 mod search_choice;
 mod show;
 mod subject;
@@ -54,6 +54,7 @@ fn main() -> ExitCode {
     };
     exit_on_panic(context.json, context.bisect);
     allow_more_open_files();
+    reprise_driver::runner::bound_the_stack();
     let exit = match command.run(&context) {
         Ok(answer) if answer.json.is_null() => Exit::Clean,
         Ok(answer) => {

@@ -24,7 +24,7 @@ mod time;
 mod unportable;
 pub mod wire;
 
-pub use disk::{Disk, DiskError, File};
+pub use disk::{Disk, DiskError, File, check_file_name};
 pub use host::{
     HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX, UNREAD_TIMEOUT,
     UNSENT_BYTES_MAX,
@@ -41,6 +41,6 @@ pub use time::{Instant, ParseSpanError, Span, WallTime};
 /// What the macros expand to. Not part of the interface.
 #[doc(hidden)]
 pub mod private {
-    pub use crate::site::{HOSTLESS_HOOK, HOSTLESS_SITES, SITES};
+    pub use crate::site::{ASSERTIONS, HOSTLESS_HOOK, HOSTLESS_SITES, SITES};
     pub use linkme;
 }

@@ -18,14 +18,15 @@ mod build;
 mod run;
 
 pub use build::{
-    Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Provenance, Source, Use,
-    enclosing_function, trace,
+    Access, Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Process,
+    Provenance, Source, Traced, Use, enclosing_function, forget_repository, git, trace,
 };
 pub(crate) use build::{is_of_tester, with_debug_information};
 pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
-    SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
+    SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, bound_the_stack,
+    unrepeated_in_search,
 };
 pub(crate) use run::{Code, SITE, StoryProcess};

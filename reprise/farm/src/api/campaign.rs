@@ -107,8 +107,8 @@ pub struct Status {
     pub finished: bool,
     /// Whether that has happened.
     pub reopened: bool,
-    /// Whether it has finished with no failure, and has done all that it was asked. A farm cannot tell
-    /// that of a part of a comparison with a base, and earlier versions did not record it.
+    /// Whether it has finished with no failure that counts, and has done all that it was asked. If it has a
+    /// base, the whole comparison must have passed. Earlier versions did not record it.
     pub passed: bool,
     /// Seeds with a result.
     pub seeds_checked: u64,
@@ -134,10 +134,15 @@ pub struct Status {
     pub shrinking: usize,
 }
 
+/// As [`Status::name`].
+pub(crate) fn whole_name(id: FarmId, nonce: u32) -> String {
+    format!("{id}-{nonce:08x}")
+}
+
 impl Status {
     /// The name that users are given, such as `farm-12-09f3a1c2`: its number, and its nonce.
     pub fn name(&self) -> String {
-        format!("{}-{:08x}", self.id, self.nonce)
+        whole_name(self.id, self.nonce)
     }
 
     /// Whether a user means it by this name. A number alone means whichever campaign has that now.

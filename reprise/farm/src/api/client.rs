@@ -2,9 +2,9 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Address, Audit, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter, FindingChange, Key,
-    LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network, NewToken, Overview,
-    Results, Status, Submission, TokenInfo, TrackedFinding,
+    Address, Audit, Compared, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter,
+    FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network,
+    NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
 };
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
@@ -123,6 +123,16 @@ impl Client {
         self.post(&format!("/campaigns/{campaign}/lines"), lines)
     }
 
+    /// Adds a conclusion of `hunt --base` to one of its campaigns.
+    pub fn add_comparison(&self, campaign: &str, compared: &Compared) -> Result<(), Error> {
+        self.post(&format!("/campaigns/{campaign}/compared"), compared)
+    }
+
+    /// The latest campaign that the caller has submitted.
+    pub fn own_latest_campaign(&self) -> Result<Option<Status>, Error> {
+        self.get("/own-latest-campaign", Load::Light)
+    }
+
     /// Adds plans to one of the farm's corpora.
     pub fn upload_corpus(&self, part: &CorpusPart) -> Result<(), Error> {
         self.post("/corpora", part)
@@ -150,6 +160,11 @@ impl Client {
     /// The campaigns that a copy of a finding needs, the earliest first.
     pub fn campaigns_of(&self, id: &FindingId) -> Result<Vec<FarmId>, Error> {
         self.get(&format!("/findings/{id}/campaigns"), Load::Light)
+    }
+
+    /// Every campaign that has had a finding, the latest first.
+    pub fn occurrences_of(&self, id: &FindingId) -> Result<Vec<FarmId>, Error> {
+        self.get(&format!("/findings/{id}/occurrences"), Load::Light)
     }
 
     /// Changes a finding on every branch.

@@ -10,6 +10,7 @@
 
 use crate::api::{Comparison, FailureName, FarmId, Key, LeaseId, Presence, Version};
 use reprise_campaign::guided::Entry;
+use reprise_campaign::recheck::RecordedFailures;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
 use reprise_driver::runner::{BisectStep, BuildId, Limits};
 use reprise_driver::triage::FailureType;
@@ -190,6 +191,10 @@ pub enum Task {
         /// The failure types for which [`Piece::plans`] need have nothing.
         known: Vec<FailureType>,
     },
+    /// Make short runs for this much CPU time, which an earlier lease has left unspent.
+    ShortRuns(Duration),
+    /// Check this plan, which is another lease's [`Piece::unfinished`].
+    Finish(Box<Plan>),
     /// Shrink this seed. The answer is one of [`Batch::analyses`], with [`Piece::spot_check`]
     /// from the check of the shrunk plan.
     Shrink(Seed),
@@ -237,6 +242,20 @@ impl Task {
         }
     }
 
+    /// The recorded failures that it is to run again.
+    pub(crate) fn recorded_failures(&mut self) -> &mut [RecordedFailures] {
+        match self {
+            Task::Recheck(task) => &mut task.sample,
+            Task::Judge(comparison) => &mut comparison.finding.sample,
+            _ => &mut [],
+        }
+    }
+
+    /// The CPU time of the short runs that it is owed from the start.
+    pub fn short_runs(&self) -> Duration {
+        if let Task::ShortRuns(cpu) = self { *cpu } else { Duration::ZERO }
+    }
+
     /// Whether it has use for more cores than its own.
     pub fn borrows(&self) -> bool {
         matches!(self, Task::Shrink(_) | Task::Judge(_))
@@ -261,7 +280,8 @@ pub struct Piece {
     /// What the lease's search has to add to the farm's corpus. It may be lost.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub corpus: Option<CorpusPart>,
-    /// How long the short runs that follow it will take, so that its worker asks for more work in time.
+    /// The CPU time of the short runs that its lease has yet to make. What is left when the lease
+    /// closes is leased again.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub short_runs_left: Duration,
     /// How the lease ends, if this is its last piece.
@@ -270,6 +290,13 @@ pub struct Piece {
     /// be to blame.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stopped_at: Option<Seed>,
+    /// With [`End::Failed`], the plan of the short run that was under way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unfinished: Option<Box<Plan>>,
+    /// With [`End::Failed`], whether the worker could not even start the build, so that the task is
+    /// not to blame.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub never_began: bool,
 }
 
 impl Piece {
@@ -306,6 +333,8 @@ impl Piece {
             short_runs_left,
             end,
             stopped_at,
+            unfinished: None,
+            never_began: false,
         }
     }
 }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 pub const MEMORY: &str = "memory";
 /// The property of a run that used up its CPU time.
 pub const SPIN: &str = "spin";
+pub(super) const OUTPUT: &str = "output";
 
 /// Comes last in a symptom, before the hash that stands for the failure's place in its function.
 pub const SITE: &str = ", site ";
@@ -101,6 +102,9 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, build: &Build) 
         ),
         Cause::StackOverflow | Cause::Memory | Cause::Output | Cause::Blocked => {
             (format!("{detail} in {place}"), format!("The run {detail}{line}, {during}."))
+        }
+        Cause::Capacity if detail == reprise_plan::protocol::REFUSED_MEMORY => {
+            (detail.into(), format!("The run needs {detail}. Look at `ulimit -v` and `ulimit -d`."))
         }
         Cause::Capacity => (
             detail.into(),
@@ -235,7 +239,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::Capacity | Cause::OutOfTime => {
             (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED)
         }
-        Cause::Output => (FailureKind::Crash, "output"),
+        Cause::Output => (FailureKind::Crash, OUTPUT),
         Cause::Spin | Cause::Slow => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),
         Cause::Standstill => (FailureKind::Hang, "standstill"),

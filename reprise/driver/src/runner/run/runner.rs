@@ -15,6 +15,7 @@ use reprise_plan::{
     Catalog, Failure, FailureKind, Outcome, Plan, Seed, Span, TraceEvent, TraceOptions,
 };
 use std::ffi::OsString;
+use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
@@ -238,6 +239,10 @@ impl Runner {
             None => {
                 let mut command = Command::new(&self.program[0]);
                 command.args(&self.program[1..]);
+                if self.program.len() == 1 {
+                    // A run can read this, so it is the same in every directory, and in the sandbox.
+                    command.arg0("build");
+                }
                 command
             }
         };
@@ -375,6 +380,7 @@ fn finished(outcome: Outcome) -> Run {
         events: outcome.events,
         simulated: outcome.simulated,
         outcome: Some(outcome),
+        probes_at_death: None,
         replayed: false,
         cpu: Duration::ZERO,
         slowest: Duration::ZERO,
@@ -389,6 +395,7 @@ fn cut_short(failure: Failure, recording: &Recording) -> Run {
         simulated: failure.at.unwrap_or(Span::ZERO),
         failure: Some(failure),
         outcome: None,
+        probes_at_death: recording.probes(),
         replayed: false,
         cpu: Duration::ZERO,
         slowest: Duration::ZERO,

@@ -1,7 +1,7 @@
 //! An executor's `main`, and its way of reporting.
 
 use super::abridge::abridge_results;
-use super::{ARGUMENT, Equipment, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
 use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};
@@ -36,7 +36,18 @@ pub fn run_helper_if_asked() {
     let mut runner =
         serde_json::from_str(&line).map_err(LeaseError::from).and_then(confined_runner);
     let mut search = None;
-    for (assignment, equipment) in listen() {
+    for instruction in listen() {
+        let (assignment, equipment) = match instruction {
+            Instruction::Do(assignment, equipment) => (assignment, equipment),
+            Instruction::Drain => continue,
+            Instruction::Expand(seed, profile) => {
+                let runner = runner.as_mut().ok();
+                let plan = runner.and_then(|(it, _)| it.expand(seed, profile.as_deref()).ok());
+                let line = serde_json::to_string(&plan).expect("a plan is plain data");
+                let _ = writeln!(io::stdout(), "{line}");
+                continue;
+            }
+        };
         let mut report = Report::new(&assignment);
         let done = runner.and_then(|(runner, sandbox)| {
             let mut runner = runner.with_limits(assignment.limits);
@@ -58,20 +69,18 @@ pub fn run_helper_if_asked() {
     std::process::exit(0)
 }
 
-/// The leases that the worker assigns. An instruction to drain one takes effect at once.
-fn listen() -> mpsc::Receiver<(Box<Assignment>, Equipment)> {
-    let (sender, assignments) = mpsc::channel();
+/// What the worker says. An instruction to drain a lease takes effect at once.
+fn listen() -> mpsc::Receiver<Instruction> {
+    let (sender, instructions) = mpsc::channel();
     std::thread::spawn(move || {
         for instruction in
             io::stdin().lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
         {
             DRAINING.store(matches!(instruction, Instruction::Drain), Relaxed);
-            if let Instruction::Do(assignment, equipment) = instruction {
-                let _ = sender.send((assignment, equipment));
-            }
+            let _ = sender.send(instruction);
         }
     });
-    assignments
+    instructions
 }
 
 fn confined_runner(spec: ExecutorSpec) -> Result<(Runner, Sandbox), LeaseError> {
@@ -99,12 +108,16 @@ pub struct Report {
     pub piece: Piece,
     /// The seed that is to blame if the lease fails now.
     pub suspect: Option<Seed>,
+    /// Whether the build has answered during this lease.
+    pub has_begun: bool,
     since: Instant,
 }
 
 impl Report {
     fn new(assignment: &Assignment) -> Report {
-        Report { piece: Piece::new(assignment.lease), suspect: None, since: Instant::now() }
+        let short_runs_left = assignment.task.short_runs();
+        let piece = Piece { short_runs_left, ..Piece::new(assignment.lease) };
+        Report { piece, suspect: None, has_begun: false, since: Instant::now() }
     }
 
     /// Counts CPU time that belongs to no seed's check.
@@ -126,7 +139,7 @@ impl Report {
 
     fn finish(&mut self, end: End) -> Result<(), LeaseError> {
         self.piece.stopped_at = self.suspect.filter(|_| matches!(end, End::Failed(_)));
-        self.piece.end = Some(end);
+        (self.piece.end, self.piece.never_began) = (Some(end), !self.has_begun);
         self.send()
     }
 
@@ -135,7 +148,8 @@ impl Report {
     }
 
     fn take_line(&mut self) -> Result<Vec<u8>, LeaseError> {
-        let next = Piece::new(self.piece.lease);
+        let Piece { lease, short_runs_left, .. } = self.piece;
+        let next = Piece { short_runs_left, ..Piece::new(lease) };
         let mut piece = std::mem::replace(&mut self.piece, next);
         piece.batch.tally.totals.elapsed =
             std::mem::replace(&mut self.since, Instant::now()).elapsed();
@@ -156,6 +170,7 @@ fn a_failure_that_is_larger_than_a_farm_keeps_is_sent_all_the_same() {
     let mut piece = Piece::new(crate::api::LeaseId(1));
     let symptom = "x".repeat(1 << 20);
     crate::fixtures::fake::check(&mut piece.batch, Seed(7), Duration::ZERO, Some(&symptom));
-    let line = Report { piece, suspect: None, since: Instant::now() }.take_line().unwrap();
+    let mut report = Report { piece, suspect: None, has_begun: true, since: Instant::now() };
+    let line = report.take_line().unwrap();
     assert!(serde_json::from_slice::<Piece>(&line).unwrap().has_failure());
 }
