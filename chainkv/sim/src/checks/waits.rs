@@ -21,7 +21,10 @@ impl Waits {
         let disks: Vec<_> = self.0.iter().flatten().collect();
         // A `recover --keep` or a restore that did not finish must be run again.
         let is_marked = chains.losses.has_recover_run() && disks.iter().any(|it| it.restored);
-        let uncounted = disks.iter().filter(|it| it.blank || it.restored).count();
+        // A spare is itself replaced if the old machine was named again.
+        let may_be_replaced = |it: &Status| it.place > 0 && chains.has_had_two_processes();
+        let uncounted =
+            disks.iter().filter(|it| it.blank || it.restored || may_be_replaced(it)).count();
         let lacks_disks = (chains.may_lack_disks() || is_marked) && uncounted > NODES / 2;
         match wait {
             // A replaced machine that is named in a chain takes the vote from its spare.
