@@ -21,4 +21,5 @@ Two machines with the same machine ID, path and peer address are one place. The 
 Disk format 4 and protocol 11. One more sync in a chain change that names a new place. Blank and replaced disks that make three wait for a person.
 
 ## Test
-The last four in `chainkv/sim/tests/schedules/replacements.rs`. The fault budget now counts a spare like a wipe.
+`a_replaced_process_is_known_after_all_others_have_restarted` and the two after it, in `chainkv/sim/tests/schedules/replacements.rs`.
+The fault budget now counts a spare like a wipe. Without the fix, 120 core-seconds of hunting did not find the loss, nor did 20 random schedules.

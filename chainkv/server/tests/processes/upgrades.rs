@@ -122,6 +122,18 @@ fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
 }
 
 #[test]
+fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
+    let (folder, port) = (unpack("format-3.tar.gz", &["data", "backup"]), free_ports(5));
+    for _ in 0..2 {
+        let _nodes = start(&folder, port);
+        assert_has_all_of_format_2(port);
+    }
+    std::fs::remove_dir_all(folder.path().join("data")).unwrap();
+    let _nodes = recover_after(&folder, port, "restore 2.toml backup");
+    assert_has_all_of_format_2(port);
+}
+
+#[test]
 fn sigterm_ends_an_upgrade_at_once_and_it_can_begin_again() {
     let (folder, port) = (unpack("format-2.tar.gz", &["data"]), free_ports(5));
     let state = || std::fs::read(folder.path().join("data/2/state")).unwrap();

@@ -25,7 +25,9 @@ impl Waits {
         let may_be_replaced = |it: &Status| it.place > 0 && chains.has_had_two_processes();
         let uncounted =
             disks.iter().filter(|it| it.blank || it.restored || may_be_replaced(it)).count();
-        let lacks_disks = (chains.may_lack_disks() || is_marked) && uncounted > NODES / 2;
+        let has_cause =
+            chains.may_lack_disks() || is_marked || disks.iter().any(|it| may_be_replaced(it));
+        let lacks_disks = has_cause && uncounted > NODES / 2;
         match wait {
             // A replaced machine that is named in a chain takes the vote from its spare.
             Wait::ReplacedProcess => chains.has_had_two_processes(),

@@ -183,3 +183,22 @@ fn no_order_of_wipes_and_replacements_loses_a_count() {
         assert!(lab.exits().is_empty());
     }
 }
+
+/// No machine that is present has heard of the recovery, so this looks like a power cut and one lost disk.
+#[test]
+#[should_panic(expected = "the old history serves")]
+fn known_issue_a_recovery_outlasts_every_machine_that_took_part() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.kill(&ALL[1..]);
+    let recovered = [0, lab.add_machine(1), lab.add_machine(2)];
+    lab.split(&[&recovered]);
+    lab.start(&recovered);
+    lab.recover(&recovered);
+    lab.set(0, "key", "acknowledged");
+    lab.kill(&recovered);
+    let present = [lab.add_machine(0), 1, 2, 3, 4];
+    lab.split(&[&present]);
+    lab.start(&present);
+    assert_eq!(lab.persist(3, "GET key"), None, "the old history serves");
+}
