@@ -90,6 +90,7 @@ impl Protocol {
         );
         sometimes!(io.host, "recovery.done");
         io.outbox.lineage = log.lineage().id;
+        let processes = Processes::knowing(log.roster().places);
         Protocol {
             me,
             route: None,
@@ -99,7 +100,7 @@ impl Protocol {
             log_room: LogRoom::Enough,
             store,
             voted_in: None,
-            processes: Processes::default(),
+            processes,
             lineages: Lineages::default(),
             keep: None,
             membership: None,
@@ -149,6 +150,7 @@ impl Protocol {
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed };
+                self.set_aside_before_cut(io, &fetched)?;
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
                 if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
@@ -156,6 +158,7 @@ impl Protocol {
                 }
             }
             Message::SnapshotOffer { snapshot } => {
+                self.set_aside_before_snapshot(io, snapshot)?;
                 self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
             Message::SnapshotFetch { reach, file, offset, length, verify } => {
@@ -428,6 +431,7 @@ impl Protocol {
         match self.reconfiguration.need(self.me.node, self.store.log.last()) {
             _ if matches!(self.room, Room::Awaited(_)) => Need::Awaited(None),
             Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
+            Need::Best if self.preserves_backup() => Need::Awaited(None),
             need => need,
         }
     }
@@ -444,6 +448,9 @@ impl Protocol {
             promised: log.promised(),
             last_position: log.last_position(),
             voted_in: self.voted_in,
+            place: self.store.config.place,
+            joined: log.roster().joined,
+            lacks_recovery: self.lacks_recovery(),
             blank: log.is_blank(),
             restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),
