@@ -11,6 +11,8 @@ The limit was held against all the time since the first lease.
 ## Fix
 `Progress::served` advances only when a worker that holds one of the campaign's leases is heard. It leaves out the time before the farm last resumed, and all but 5 s of a worker's silence. Shrinking's `time_left` reads the same clock.
 
+At first a lease that waited for a core counted too, so on a crowded farm hunts passed with no short run; the outside check of the fix found that. An exchange now lists its `waiting` leases.
+
 The time that pieces report was no better a clock: a paused executor counts its pause.
 
 ## Test

@@ -9,7 +9,7 @@ A forked worker died 60 times in a run, and the hunt passed.
 A child's SIGPIPE never counted, so that `yes | head` passes.
 
 ## Fix
-It counts if the write was to a TCP connection.
+It counts if the write was to a TCP connection, on a node. At first it counted on clients too, and the outside check of the fix showed that this blames a script which retries a subshell.
 
 ## Test
 `a_child_that_dies_of_sigpipe_has_crashed_if_that_came_from_a_connection` in `reprise/linux/tests/linux/failures.rs`.

@@ -9,12 +9,14 @@ An `unwrap` after `Host::exit`, or an assertion in a node's destructor, failed e
 The simulator lets a dead process's handler run on, and drops its node, with the traps armed.
 
 ## Fix
-`afterlife.rs` knows whose code is running. A panic in a dead process's code unwinds to the start of its handler or destructor, and is dropped. `Host::exit` leaves a node's handler by unwinding at once.
+`afterlife.rs` knows whose code is running. A panic in a dead process's code unwinds to the start of its handler or destructor, and is dropped.
+
+At first `Host::exit` also left the handler by unwinding. The outside check of the fix showed that this blames correct nodes: it poisons a mutex that is held, trips guards in `Drop`, and aborts inside a C callback. It was undone.
 
 Forgetting a dead node, as a real process does, would fill the memory of a process that makes thousands of runs.
 
 ## Test
-`exit_does_not_return` and `a_dead_processs_destructor_is_not_judged` in `reprise/sim/tests/sim/real_host.rs`. `nothing_runs_after_a_node_exits` in `reprise/driver/tests/supervision/os_shim.rs`.
+`a_panic_after_exit_only_ends_the_handler` and `a_dead_processs_destructor_is_not_judged` in `reprise/sim/tests/sim/real_host.rs`. `a_panic_after_a_node_exits_is_no_crash` in `reprise/driver/tests/supervision/os_shim.rs`.
 
 ## Cost, and what is left
-Two destructors of one node that both panic still abort, as Rust has it, unless they look at `thread::panicking`.
+`process::exit` or a sleep after `Host::exit` is still a finding, since a trap cannot unwind. Two destructors of one node that both panic still abort, as Rust has it, unless they look at `thread::panicking`.

@@ -142,8 +142,8 @@ pub trait Host: Instruments {
     fn machine(&mut self) -> Option<&mut dyn Machine>;
 
     /// Ends the process on purpose, to be restarted by its supervisor. On a real host it never
-    /// returns. The simulator leaves a node's handler by unwinding. A tool's runs on, but nothing that
-    /// it does from here has any effect.
+    /// returns. In the simulator the handler runs on, but nothing that it does from here has any effect,
+    /// and a panic only ends it.
     fn exit(&mut self, reason: fmt::Arguments<'_>);
 }
 

@@ -48,13 +48,6 @@ pub(crate) fn ignores_panics() -> bool {
     cfg!(panic = "unwind") && RUNNING.get() == Code::OfTheDead
 }
 
-/// Leaves the code of a process that has died, if that can be done.
-pub(crate) fn leave() {
-    if ignores_panics() && !std::thread::panicking() {
-        resume_unwind(Box::new(()));
-    }
-}
-
 /// Leaves the whole run, if that can be done.
 pub(crate) fn leave_run() {
     RUNNING.set(Code::Ours);

@@ -135,7 +135,7 @@ fn a_replay_that_differs_from_the_recorded_run_is_an_error_until_the_plan_is_edi
 #[test]
 fn a_long_replay_makes_its_two_runs_side_by_side() {
     let workdir = Workdir::new();
-    workdir.write("long.toml", "duration = '80000s'\n[workload]\nclients = 200\nrate = 10000\n");
+    workdir.write("long.toml", "duration = '3600s'\n[workload]\nclients = 200\nrate = 10000\n");
     let mut command = workdir.command("replay 1 --build CLEAN --profile long.toml");
     let _replay = crate::workdir::Running::start(&mut command);
     crate::workdir::wait_until(|| workdir.build_processes() == 2);

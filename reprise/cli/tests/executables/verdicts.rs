@@ -356,3 +356,11 @@ fn a_seed_keeps_its_trace_with_no_limit_on_the_stack() {
     let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(answer["trace_hash"], run(&workdir, 0, "replay 1")["trace_hash"]);
 }
+
+#[test]
+fn a_clients_subshell_may_die_of_sigpipe() {
+    let script = "while :; do (while echo x; do sleep 0.02; done >/dev/tcp/10.0.0.1/5000); sleep 0.1; done";
+    let client = format!("[[client]]\nprogram = 'bash'\nargs = {}\n", json!(["-c", script]));
+    let workdir = system(&(machine("node", &["server"]) + &client), CRASHES);
+    run(&workdir, 0, "hunt --seeds 0..4 --jobs 1 --no-shrink --properties client_exit");
+}

@@ -202,6 +202,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         want: 1,
         leaving: false,
         holding,
+        waiting: Vec::new(),
         failures,
         builds,
         pieces,

@@ -195,7 +195,10 @@ impl Exchange {
         name("machine", &self.machine)?;
         require((1..=CORES_MAX).contains(&self.cores), "`cores` must be from 1 to 1024")?;
         require(self.want <= 2 * self.cores, "`want` may be at most twice `cores`")?;
-        require(self.holding.len() <= 8192, "`holding` may have at most 8192 leases")?;
+        require(
+            self.holding.len().max(self.waiting.len()) <= 8192,
+            "`holding` may have at most 8192 leases",
+        )?;
         require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
         require(self.corpora.len() <= 16, "`corpora` may have at most 16")?;

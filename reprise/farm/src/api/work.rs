@@ -42,6 +42,9 @@ pub struct Exchange {
     pub leaving: bool,
     /// Every lease that it has: waiting, running, or with pieces not yet acknowledged.
     pub holding: Vec<LeaseId>,
+    /// Those of them that have not begun to run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waiting: Vec<LeaseId>,
     /// Failures that it has seen, and that are not in `pieces`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureName>,
@@ -67,6 +70,7 @@ impl Exchange {
             want,
             leaving,
             holding,
+            waiting: Vec::new(),
             failures,
             builds,
             corpora,

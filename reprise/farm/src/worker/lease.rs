@@ -40,7 +40,7 @@ pub struct Lease {
     /// How long its executor has been silent, apart from any time in which the worker was frozen.
     pub silence: Duration,
     /// Whether an executor has begun on it.
-    has_run: bool,
+    pub has_run: bool,
     is_given_up: bool,
     /// When its seeds should run out, once they are under way.
     pub due: Option<Instant>,

@@ -57,6 +57,11 @@ impl LeaseTable {
         Some(lease.assignment.clone())
     }
 
+    /// The leases on which no executor has begun.
+    pub fn waiting(&self) -> Vec<LeaseId> {
+        self.leases().iter().filter(|(_, lease)| !lease.has_run).map(|(&id, _)| id).collect()
+    }
+
     /// How many more leases it takes for no core to be idle within `lead`.
     pub fn shortfall(&self, cores: u32, lead: Duration) -> u32 {
         let (horizon, leases) = (Instant::now() + lead, self.leases());

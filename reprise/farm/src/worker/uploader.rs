@@ -162,6 +162,7 @@ impl Uploader {
             lease.seal();
         }
         let holding = self.lease_table.leases().keys().copied().collect();
+        let waiting = self.lease_table.waiting();
         let load = self.lease_table.load(if self.refusals.is_some() { 1 } else { PIECES_MAX });
         let (pieces, files): (_, Vec<_>) = load.into_iter().map(|it| (it.piece, it.files)).unzip();
         // So no lease ends before the farm has heard of all its failures.
@@ -171,8 +172,16 @@ impl Uploader {
         let want = self.want();
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
         let corpora = self.corpora.followed();
-        let sent =
-            Exchange { want, holding, failures, builds, corpora, pieces, ..self.identity.clone() };
+        let sent = Exchange {
+            want,
+            holding,
+            waiting,
+            failures,
+            builds,
+            corpora,
+            pieces,
+            ..self.identity.clone()
+        };
         let (client, identity) = (self.client.clone(), self.identity.clone());
         let spool = Arc::clone(&self.spool);
         self.sent = Instant::now();

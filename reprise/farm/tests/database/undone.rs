@@ -14,6 +14,7 @@ on_both_databases!(
     a_short_run_that_no_worker_can_finish_is_unsupported_under_its_own_id,
     one_that_another_worker_finishes_is_not,
     time_in_which_no_worker_serves_a_hunt_is_not_spent,
+    nor_is_time_in_which_its_lease_waits_for_a_core,
     workers_that_cannot_start_a_build_use_up_no_tries,
     borrowed_cores_do_not_keep_a_failure_from_being_shrunk,
 );
@@ -106,6 +107,17 @@ fn time_in_which_no_worker_serves_a_hunt_is_not_spent(database: TestDatabase) {
     farm.pass(2 * LEASE_LIFE);
     let status = farm.finish(id, &mut fake_workers(1, never));
     assert_eq!((status.ending, status.seeds_checked), (Some(Ending::Complete), 200));
+}
+
+fn nor_is_time_in_which_its_lease_waits_for_a_core(database: TestDatabase) {
+    let (mut farm, mut workers) = (Farm::on(database), fake_workers(1, never));
+    let id = farm.submit_with("ann", "0..20", |it| it.goal.time_limit = Some(LEASE_LIFE / 100));
+    farm.talk(&mut workers[0]);
+    farm.pass(LEASE_LIFE / 50);
+    let mut exchange = workers[0].exchange();
+    exchange.waiting.clone_from(&exchange.holding);
+    farm.db.exchange(&[&exchange]).unwrap();
+    assert_eq!(farm.finish(id, &mut workers).ending, Some(Ending::Complete));
 }
 
 fn workers_that_cannot_start_a_build_use_up_no_tries(database: TestDatabase) {

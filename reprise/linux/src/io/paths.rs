@@ -79,6 +79,9 @@ impl Kernel {
         }
         if let Some(descriptor) = self.descriptor_at(&path) {
             return match &self.io.objects[self.object_of(descriptor)?].kind {
+                Kind::Directory(_) => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
+                _ if flags & O_DIRECTORY != 0 => fail(ENOTDIR),
+                _ if is_exclusive => fail(EEXIST),
                 Kind::File(it) => {
                     let file = OpenFile { offset: 0, ..it.clone() };
                     if flags & O_TRUNC != 0 {

@@ -365,6 +365,8 @@ impl Exits {
             Report::ChildCrashed { signal: "SIGABRT", .. } if self.met_disk_error(world, node) => {
                 return Ok(());
             }
+            // A script makes a request in a subshell, and tries again if that ends so.
+            Report::ChildCrashed { signal: "SIGPIPE", .. } if is_client(node) => return Ok(()),
             Report::ChildCrashed { signal, stack } => {
                 let symptom = format!("{signal} in {}", stack.culprit());
                 let summary = format!("A child process on {node} died of {symptom}.");

@@ -372,7 +372,6 @@ impl Host for Context<'_, '_> {
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {
-        self.world.machine(self.node).runs_a_kernel = true;
         Some(self)
     }
 
@@ -465,11 +464,6 @@ impl Host for Context<'_, '_> {
             self.world.machine(self.node).has_exited = true;
             self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
-        }
-        // An emulated kernel has its own stacks to leave, and a tool is asked afterwards how it did.
-        let machine = self.world.machine(self.node);
-        if !machine.runs_a_kernel && machine.tool_for.is_none() {
-            afterlife::leave();
         }
     }
 }

@@ -88,8 +88,6 @@ pub(crate) struct Machine {
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
     pub late_writes: Vec<super::background_io::LateWrite>,
-    /// Whether it has asked for [`Host::machine`](reprise_host::Host::machine), as the emulated kernel does.
-    pub runs_a_kernel: bool,
     pub unfinished_jobs: Vec<UnfinishedJob>,
     /// How long the latest job of each [kind](PendingJob::kind) took to make its last change.
     pub job_waits: BTreeMap<usize, u64>,
@@ -176,7 +174,6 @@ impl Machine {
             stray_write: None,
             jobs: Vec::new(),
             late_writes: Vec::new(),
-            runs_a_kernel: false,
             unfinished_jobs: Vec::new(),
             job_waits: BTreeMap::new(),
             set_off_by_job: Vec::new(),

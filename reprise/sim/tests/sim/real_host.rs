@@ -105,7 +105,7 @@ fn a_handle_whose_sync_has_failed_fails_every_later_one() {
 }
 
 #[test]
-fn exit_does_not_return() {
+fn a_panic_after_exit_only_ends_the_handler() {
     assert!(tell::<Worker<EXITS>>(&plan(json!([]))).outcome.stats["exits"] > 3);
 }
 

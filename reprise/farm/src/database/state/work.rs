@@ -36,6 +36,9 @@ pub struct Lease {
     pub campaign: FarmId,
     pub granted: i64,
     pub renewed: i64,
+    /// When its worker last said that it had not begun, if its campaign has a time limit.
+    #[serde(default)]
+    pub waited_until: i64,
     /// The IDs of its latest pieces.
     pub pieces: Vec<u32>,
     /// The time that its owner has been charged for, beyond what its pieces took.
@@ -140,13 +143,14 @@ impl Work {
 impl Lease {
     pub fn new(worker: i64, campaign: FarmId, work: Work, now: i64, prepaid: i64) -> Lease {
         let left = RangeSet::from_iter(Some(work.seeds()).filter(|it| !it.is_empty()));
-        let (granted, renewed, (pieces, has_failures, short_runs_left)) =
+        let (granted, renewed, (waited_until, pieces, has_failures, short_runs_left)) =
             (now, now, Default::default());
         Lease {
             worker,
             campaign,
             granted,
             renewed,
+            waited_until,
             pieces,
             prepaid,
             work,

@@ -78,16 +78,26 @@ impl Transaction<'_> {
         }
     }
 
-    /// Advances the clocks of the campaigns that these workers are serving. An outage does not count,
-    /// nor does more of a worker's silence than the longest pause between its exchanges.
+    /// Advances the clocks of the campaigns that these workers are serving. An outage or a wait for a core does
+    /// not count, nor does more of a worker's silence than the longest pause between its exchanges.
     fn note_service(&mut self, callers: &[(&Worker, &Exchange)]) {
         let earliest = self.farm.resumed.max(self.now - millis(self.settings.lease_life) / 4);
         for (worker, exchange) in callers {
             let held = exchange.holding.iter().chain(exchange.pieces.iter().map(|it| &it.lease));
-            let held = held.filter_map(|id| self.leases.get(id));
-            for lease in held.filter(|lease| lease.worker == worker.id) {
-                let since = lease.granted.max(earliest);
-                self.campaigns.row(lease.campaign).note_service(since, self.now);
+            for id in held {
+                let Some(lease) = self.leases.get_mut(id).filter(|it| it.worker == worker.id)
+                else {
+                    continue;
+                };
+                let progress = self.campaigns.row(lease.campaign);
+                if !exchange.waiting.contains(id) {
+                    progress.note_service(
+                        lease.granted.max(lease.waited_until).max(earliest),
+                        self.now,
+                    );
+                } else if progress.goal.time_limit.is_some() {
+                    lease.waited_until = self.now;
+                }
             }
         }
     }

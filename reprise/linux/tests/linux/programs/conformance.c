@@ -1240,6 +1240,8 @@ static void redirection(void) {
     TEXT(read(file, buffer, 9));
     TEXT(readlink("/dev/stdout", buffer, 99));
     SHOW(read(open("/dev/zero", O_RDONLY), malloc(4 << 20), 4 << 20));
+    SHOW(open("/dev/stdout", O_PATH | O_DIRECTORY));
+    SHOW(open("/dev/stdout", O_WRONLY | O_CREAT | O_EXCL, 0600));
     SHOW(unlink("errors"));
     SHOW(lseek(open("/proc/self/fd/2", O_WRONLY | O_TRUNC), 0, SEEK_END));
 }
