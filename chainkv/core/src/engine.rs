@@ -11,7 +11,7 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use core::any::Any;
 use core::ops::Range;
-use reprise_host::{Disk, DiskError};
+use reprise_host::{Disk, DiskError, File};
 use xxhash_rust::xxh3::Xxh3Default;
 
 /// Why stored data could not be read or written.
@@ -23,6 +23,10 @@ pub enum StorageError {
     /// Synced bytes are not what was written.
     #[error("damaged data: {0}")]
     Damaged(String),
+    /// The disk fails to read synced bytes. That is how most devices report rot, but it may also be an
+    /// outage that all nodes share, so a boot gives up no data for it.
+    #[error("unreadable data: {0}")]
+    Unreadable(String),
     /// The data is sound, but belongs to another cluster, node or format version.
     #[error("{0}")]
     Foreign(String),
@@ -32,6 +36,27 @@ pub enum StorageError {
     /// The node has given the data up, to make room for a snapshot.
     #[error("the data is outdated, and marked for deletion")]
     Outdated,
+}
+
+impl StorageError {
+    /// Whether some stored bytes are wrong or cannot be read, while others may be fine.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, StorageError::Damaged(_) | StorageError::Unreadable(_))
+    }
+}
+
+/// Reads bytes that are known to have been written, so that their absence is damage.
+pub fn read_written(
+    file: &dyn File,
+    name: &str,
+    offset: u64,
+    bytes: &mut [u8],
+) -> Result<(), StorageError> {
+    // One failure may be a passing one.
+    file.read(offset, bytes).or_else(|_| file.read(offset, bytes)).map_err(|error| match error {
+        DiskError::PastEnd => StorageError::Damaged(format!("`{name}` is cut short")),
+        error => StorageError::Unreadable(format!("`{name}` cannot be read ({error})")),
+    })
 }
 
 /// Opens the engine whose manifest has this name. If there is none, the engine is empty, and has no
@@ -79,11 +104,10 @@ impl FileId {
 
     /// Reads bytes that are known to have been written, so that their absence is damage.
     pub fn read(self, disk: &dyn Disk, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
-        let mut bytes = alloc::vec![0; length as usize];
-        match disk.open(&self.name()).and_then(|it| it.read(offset, &mut bytes)) {
-            Ok(()) => Ok(bytes),
+        let (name, mut bytes) = (self.name(), alloc::vec![0; length as usize]);
+        match disk.open(&name) {
+            Ok(file) => read_written(&*file, &name, offset, &mut bytes).map(|()| bytes),
             Err(DiskError::NotFound) => Err(self.damaged("is missing")),
-            Err(DiskError::PastEnd) => Err(self.damaged("is cut short")),
             Err(error) => Err(error.into()),
         }
     }

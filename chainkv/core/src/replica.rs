@@ -66,7 +66,7 @@ impl Replica {
         self.gateway.has_stopped()
     }
 
-    /// Any storage error ends the process. After a failed write or sync, what memory believes about
+    /// Ends the process for a storage error. After a failed write or sync, what memory believes about
     /// the disk cannot be trusted, and the chain is better off without this node until it recovers.
     pub fn stop(host: &mut dyn Host, error: &StorageError) {
         if let StorageError::Damaged(_) = error {
@@ -143,6 +143,7 @@ impl Replica {
                     io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
                     protocol.tick(io);
                     protocol.mend(io)?;
+                    protocol.check_manifest()?;
                     gateway.tick(io, protocol);
                 }
                 Timer::Proposer => protocol.proposer_timer(io),

@@ -12,7 +12,7 @@ use crate::version::Version;
 use crate::writer::Output;
 use bytes::Bytes;
 use chainkv_core::codec::{self, layout};
-use chainkv_core::engine::{FileInfo, StorageError, View};
+use chainkv_core::engine::{FileInfo, StorageError, View, read_written};
 use reprise_host::DiskError;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -122,7 +122,7 @@ pub fn read_body(files: &Files, name: &str) -> Result<Option<Vec<u8>>> {
     let unsound = || StorageError::Damaged(format!("`{name}` fails its checksum"));
     let body_bytes = file.size()?.checked_sub(8 * HEADER_WORDS as u64).ok_or_else(unsound)?;
     let mut words = [[0; 8]; HEADER_WORDS];
-    file.read(0, words.as_flattened_mut())?;
+    read_written(&*file, name, 0, words.as_flattened_mut())?;
     let [magic, format, body_checksum, .., checksum] = words.map(u64::from_le_bytes);
     if magic != MAGIC || checksum != xxh3_64(words[..HEADER_WORDS - 1].as_flattened()) {
         return Err(unsound());
@@ -133,7 +133,7 @@ pub fn read_body(files: &Files, name: &str) -> Result<Option<Vec<u8>>> {
         )));
     }
     let mut body = vec![0; body_bytes as usize];
-    file.read(8 * HEADER_WORDS as u64, &mut body)?;
+    read_written(&*file, name, 8 * HEADER_WORDS as u64, &mut body)?;
     if xxh3_64(&body) == body_checksum { Ok(Some(body)) } else { Err(unsound()) }
 }
 

@@ -3,7 +3,7 @@
 use reprise_host::{Disk, DiskError, File};
 use std::cell::Cell;
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 thread_local! {
     /// Counts the calls that ask a disk for something.
@@ -22,6 +22,8 @@ struct Contents(Mutex<Vec<u8>>, Arc<Mutex<Limits>>, Mutex<Option<Vec<u8>>>);
 struct Limits {
     bytes: Option<u64>,
     steps: Option<u32>,
+    /// Files that cannot be read at an offset.
+    bad_sectors: Vec<(Weak<Contents>, usize)>,
 }
 
 impl Limits {
@@ -61,6 +63,12 @@ impl Memory {
         let mut bytes = self.get(name);
         bytes[at] ^= 1;
         *self.0.lock().unwrap()[name].2.lock().unwrap() = Some(bytes);
+    }
+
+    /// Fails each read that covers this byte.
+    pub fn fail_sector(&self, name: &str, at: usize) {
+        let file = Arc::downgrade(&self.0.lock().unwrap()[name]);
+        self.1.lock().unwrap().bad_sectors.push((file, at));
     }
 
     /// After this many more changes of any kind, each one fails, as if the process had been killed.
@@ -105,8 +113,9 @@ impl Disk for Memory {
 
     fn free_bytes(&self) -> Option<u64> {
         READS.set(READS.get() + 1);
-        let files = self.0.lock().unwrap();
-        Some((1 << 40) - files.values().map(|it| it.0.lock().unwrap().len() as u64).sum::<u64>())
+        let (room, files) = (self.1.lock().unwrap().bytes, self.0.lock().unwrap());
+        let used = || files.values().map(|it| it.0.lock().unwrap().len() as u64).sum::<u64>();
+        Some(room.unwrap_or_else(|| (1 << 40) - used()))
     }
 
     fn remove(&self, name: &str) -> Result<(), DiskError> {
@@ -127,6 +136,12 @@ impl File for Contents {
     fn read(&self, offset: u64, buffer: &mut [u8]) -> Result<(), DiskError> {
         READS.set(READS.get() + 1);
         let (bytes, start) = (self.0.lock().unwrap(), offset as usize);
+        let is_met = |(file, at): &(Weak<Contents>, usize)| {
+            std::ptr::eq(file.as_ptr(), self) && (start..start + buffer.len()).contains(at)
+        };
+        if self.1.lock().unwrap().bad_sectors.iter().any(is_met) {
+            return Err(DiskError::Io("input/output error".into()));
+        }
         buffer.copy_from_slice(bytes.get(start..start + buffer.len()).ok_or(DiskError::PastEnd)?);
         Ok(())
     }

@@ -28,6 +28,7 @@ pub(crate) struct World {
     node: usize,
     now: Span,
     draws: u64,
+    settings: Settings,
     pub(crate) disks: [Arc<Memory>; NODES],
     timers: BTreeMap<(usize, u8), Span>,
     pending: VecDeque<(usize, Pending)>,
@@ -37,6 +38,9 @@ pub(crate) struct World {
     lineage: LineageId,
     is_short_of_unsent_room: bool,
     longest_message: usize,
+    /// How long a process stays down after an exit. Without it, an exit is a panic.
+    restart_after: Option<Span>,
+    restarts_at: [Option<Span>; NODES],
     /// One message of each kind that has been sent.
     pub(crate) samples: BTreeMap<u8, Vec<u8>>,
 }
@@ -80,7 +84,7 @@ impl Rig {
         // Processes that follow others must not draw the same boot IDs.
         let files = disks.iter().flat_map(|disk| disk.files().into_values());
         let draws = files.map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes) >> 32).sum();
-        let mut world = World { disks, draws, ..World::default() };
+        let mut world = World { disks, draws, settings, ..World::default() };
         let boot = |node| {
             world.node = node;
             Replica::try_boot(&mut world, config(node, settings))
@@ -234,6 +238,20 @@ impl Rig {
         self.world.is_short_of_unsent_room = is_crowded;
     }
 
+    /// From now on, starts each process that exits again after this long.
+    pub fn supervise(&mut self, restart_after: Span) {
+        self.world.restart_after = Some(restart_after);
+    }
+
+    /// Replaces a node's process with one on this disk.
+    pub fn restart(&mut self, node: usize, disk: Arc<Memory>) {
+        let world = &mut self.world;
+        (world.node, world.disks[node], world.restarts_at[node]) = (node, disk, None);
+        world.end_process();
+        let config = config(node, world.settings);
+        self.replicas[node] = Replica::boot(world, config).expect("it boots");
+    }
+
     /// Lets time pass.
     pub fn wait(&mut self, span: Span) {
         let end = self.world.now + span;
@@ -242,6 +260,11 @@ impl Rig {
             self.world.timers.remove(&(node, timer));
             self.world.now = due;
             self.handle(node, Event::Timer(TimerId(timer)));
+            for node in 0..NODES {
+                if self.world.restarts_at[node].is_some_and(|at| at <= due) {
+                    self.restart(node, self.world.disks[node].clone());
+                }
+            }
         }
         self.world.now = end;
     }
@@ -258,6 +281,7 @@ impl Rig {
         while let Some((node, pending)) = world.pending.pop_front() {
             world.node = node;
             match pending {
+                _ if world.restarts_at[node].is_some() => {}
                 Pending::Message(from, ref bytes) => {
                     replicas[node].handle(world, Event::Message { from, bytes })
                 }
@@ -268,6 +292,12 @@ impl Rig {
 }
 
 impl World {
+    fn end_process(&mut self) {
+        let node = self.node;
+        self.timers.retain(|timer, _| timer.0 != node);
+        self.clients.iter_mut().filter(|it| it.node == node).for_each(|it| it.is_closed = true);
+    }
+
     fn client(&mut self, conn: ConnId) -> &mut Client {
         &mut self.clients[conn.0 as usize]
     }
@@ -347,7 +377,9 @@ impl Host for World {
     }
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
-        panic!("node {} exits: {reason}", self.node);
+        let Some(down) = self.restart_after else { panic!("node {} exits: {reason}", self.node) };
+        self.restarts_at[self.node] = Some(self.now + down);
+        self.end_process();
     }
 
     fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {

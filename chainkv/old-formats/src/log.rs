@@ -7,6 +7,8 @@ use reprise_host::Disk;
 
 #[derive(Default)]
 pub(crate) struct Log {
+    /// The number of the oldest file that was read.
+    pub(crate) first_file: u64,
     batch_number: Option<u64>,
     pub(crate) promised: Epoch,
     pub(crate) lineage: Lineage,
@@ -25,9 +27,30 @@ pub(crate) struct Log {
 }
 
 impl Log {
+    /// Leaves out the files that the checkpoint covers, if the log is damaged.
     pub(crate) fn read(disk: &dyn Disk, checkpoint: Position) -> Result<Log, StorageError> {
-        let (mut log, numbers) = (Log { blank: true, ..Log::default() }, segment::numbers(disk)?);
-        for number in &numbers {
+        let numbers = segment::numbers(disk)?;
+        let whole = Log::read_files(disk, &numbers, checkpoint);
+        if whole.as_ref().map_or_else(StorageError::is_damage, |log| log.damage.is_some()) {
+            for (first, &number) in numbers.iter().enumerate().rev() {
+                let segment = Segment::read(disk, number)?;
+                let mut batches = segment.batches()?.0.into_iter().map(Batch::from);
+                if batches.any(|batch| batch.after.index <= checkpoint.index) {
+                    return Log::read_files(disk, &numbers[first..], checkpoint);
+                }
+            }
+        }
+        whole
+    }
+
+    fn read_files(
+        disk: &dyn Disk,
+        numbers: &[u64],
+        checkpoint: Position,
+    ) -> Result<Log, StorageError> {
+        let first_file = numbers.first().copied().unwrap_or_default();
+        let mut log = Log { first_file, blank: true, ..Log::default() };
+        for number in numbers {
             let segment = Segment::read(disk, *number)?;
             let (batches, end) = segment.batches()?;
             batches.into_iter().try_for_each(|it| log.replay(it.into(), checkpoint.index))?;

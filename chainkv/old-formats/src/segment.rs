@@ -6,7 +6,7 @@
 //! | 2 | magic (4), format (4), key (16), checksum (8) | the same, with a signature (8) before the body |
 
 use crate::{layouts, unknown};
-use chainkv_core::engine::StorageError;
+use chainkv_core::engine::{StorageError, read_written};
 use reprise_host::Disk;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -40,7 +40,7 @@ impl Segment {
         let name = format!("log.{number:012}");
         let file = disk.open(&name)?;
         let mut bytes = vec![0; file.size()? as usize];
-        file.read(0, &mut bytes)?;
+        read_written(&*file, &name, 0, &mut bytes)?;
         let header = bytes.first_chunk::<HEADER_BYTES>().filter(|it| {
             it.starts_with(&MAGIC) && it[24..] == xxh3_64_with_seed(&it[..24], number).to_le_bytes()
         });

@@ -47,14 +47,22 @@ fn rewrite_all(
 ) -> Result<(), StorageError> {
     let (owner, summary, keys) = replica::read_checkpoint(&**disk)?;
     replica::check_owner(owner.cluster, NodeId(owner.node), config)?;
-    let Log { promised, lineage, blank, unapplied: ref entries, .. } =
+    let Log { promised, lineage, blank, unapplied: ref entries, damage, first_file, .. } =
         Log::read(&**disk, summary.applied)?;
     Contents { keys: &keys, summary: &summary, entries, promised, lineage, blank }
-        .check_history_is_recorded()?;
+        .check_history_is_recorded()
+        // The batches that record it may be those that were lost.
+        .map_err(|error| {
+            damage.filter(|_| owner.format > 1).map_or(error, StorageError::Damaged)
+        })?;
 
     report(&format!("upgrading the data to format {DISK_VERSION}, which rewrites all of it"));
     for number in segment::numbers(&**disk)? {
-        let segment = Segment::read(&**disk, number)?;
+        let segment = match Segment::read(&**disk, number) {
+            // The log was read without it, so the boot will do without it too.
+            Err(StorageError::Unreadable(_)) if number < first_file => continue,
+            segment => segment?,
+        };
         if segment.is_of_format_1() {
             rewrite(&**disk, &segment, SegmentFormat::keyed(number, [random(), random()]))?;
         }

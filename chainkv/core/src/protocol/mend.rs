@@ -1,58 +1,86 @@
-//! When a node acts on damage that its scrub has found, or a merge, or a read for a peer or a backup.
+//! What a running node does about damage, whichever job has met it.
 //!
-//! It mends itself as for any other damage: it sets its data aside, and is rebuilt. But no client is
-//! waiting for those bytes, and several nodes may have rotted in different places. If each gave its
-//! data up at once, the cluster would stop. So they go one at a time, and only while all five serve.
-//! A node that cannot merge would fill its disk, so after a while it does without an absent fifth.
+//! That job alone fails. The node is mended by setting its data aside and being rebuilt, but others may
+//! have rotted in other places. So it gives its data up only while a chain serves without it, and until
+//! then it keeps its vote and lends what it can. Three nodes therefore always keep their data.
+//!
+//! A member asks to be left out as one with a slow disk does. If the damage hinders its work, it does
+//! that as soon as three others are ready. Otherwise the nodes take turns, while all five serve.
 
 use super::Protocol;
 use crate::NODES;
 use crate::chain::MAJORITY;
 use crate::engine::StorageError;
-use crate::io::Io;
-use crate::message::is_node;
-use reprise_host::{NodeId, sometimes};
+use crate::io::{Io, warning};
+use reprise_host::sometimes;
 
-/// For this long a node tells of its damage before it acts, so that two do not go together.
+/// For this long a node tells of its damage before it takes its turn, so that two do not go together.
 const TICKS_OF_NOTICE: u64 = 8;
-/// The same while a node is absent, which may only be restarting for its own turn.
-const TICKS_OF_NOTICE_AMONG_FOUR: u64 = 240;
-/// After this long without a chain, the next one may be waiting for a copy that cannot succeed.
-const TICKS_WITHOUT_CHAIN_MAX: u64 = 12;
+/// One that cannot merge takes ever more room, so it waits no longer than this for its turn.
+const UNMERGED_TICKS_MAX: u64 = 240;
+
+#[derive(Default)]
+pub(super) struct Mending {
+    /// For how many ticks it has been this node's turn.
+    turn_ticks: u64,
+    unmerged_ticks: u64,
+    /// Whether damage has failed a client's read since the last tick.
+    has_failed_read: bool,
+}
 
 impl Protocol {
-    /// Gives what was read for `borrower`, or nothing if it is damaged, so that the borrower turns to
-    /// another node. If this one gave its data up at once, its own rebuild could do the same to the next.
+    /// Gives what a job has made, or nothing if it has met damage.
     pub(super) fn unless_damaged<T>(
         &mut self,
         io: &mut Io<'_>,
-        borrower: NodeId,
+        result: Result<T, StorageError>,
+    ) -> Result<Option<T>, StorageError> {
+        let Err(StorageError::Damaged(what) | StorageError::Unreadable(what)) = result else {
+            return result.map(Some);
+        };
+        if self.store.damage.is_none() {
+            warning!(io.host, "{what}; this node will copy the data again once it can be spared");
+            self.store.damage = Some(what);
+        }
+        Ok(None)
+    }
+
+    /// The same for a client's read, which its gateway will send again to the next tail.
+    pub(super) fn unless_unanswerable<T>(
+        &mut self,
+        io: &mut Io<'_>,
         read: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
-        let may_be_awaited =
-            is_node(borrower) && self.ticks_without_chain > TICKS_WITHOUT_CHAIN_MAX;
-        match read {
-            Err(StorageError::Damaged(what)) if !may_be_awaited => {
-                sometimes!(io.host, "copy.source_is_damaged");
-                self.store.scrub.note_damage(io.host, what);
-                Ok(None)
-            }
-            read => read.map(Some),
-        }
+        self.mending.has_failed_read |= read.is_err();
+        self.unless_damaged(io, read)
     }
 
     pub(crate) fn mend(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
-        self.ticks_without_chain = if self.is_serving() { 0 } else { self.ticks_without_chain + 1 };
-        let Some(what) = &self.store.scrub.damage else { return Ok(()) };
-        let peers = || self.health.peers.on_time(self.health.ticked_at());
-        let needed = if self.store.cannot_merge() { MAJORITY } else { NODES - 1 };
-        let is_whole = peers().count() >= needed && peers().all(|(_, peer)| peer.is_serving());
-        let has_all = peers().count() == NODES - 1;
-        let is_next = peers().all(|(node, peer)| !peer.damaged || node > self.me.node);
+        let before = core::mem::take(&mut self.mending);
+        let Some(what) = &self.store.damage else { return Ok(()) };
+        let (me, now) = (self.me.node, self.health.ticked_at());
+        let serving = || self.health.peers.on_time(now).filter(|(_, peer)| peer.is_serving());
+        let has_source = serving().any(|(_, peer)| !peer.damaged);
+        if has_source && serving().count() >= MAJORITY && self.has_handed_over(now) {
+            return Err(StorageError::Damaged(what.clone()));
+        }
+
+        let is_whole = serving().count() == NODES - 1;
+        let is_next = serving().all(|(node, peer)| !peer.damaged || node > me);
         sometimes!(io.host, is_whole && !is_next, "scrub.waits_its_turn");
-        let can_go = is_whole && is_next && peers().any(|(_, peer)| !peer.damaged);
-        self.damaged_ticks = if can_go { self.damaged_ticks + 1 } else { 0 };
-        let notice = if has_all { TICKS_OF_NOTICE } else { TICKS_OF_NOTICE_AMONG_FOUR };
-        if self.damaged_ticks > notice { Err(StorageError::Damaged(what.clone())) } else { Ok(()) }
+        if is_whole && is_next && has_source {
+            self.mending.turn_ticks = before.turn_ticks + 1;
+        }
+        if self.store.cannot_merge() {
+            self.mending.unmerged_ticks = before.unmerged_ticks + 1;
+        }
+        let is_due = self.mending.turn_ticks > TICKS_OF_NOTICE
+            || (self.mending.unmerged_ticks > UNMERGED_TICKS_MAX && has_source);
+        let is_hindered = before.has_failed_read || self.store.cannot_apply() || self.lacks_room();
+        if (is_due || is_hindered) && self.health.can_do_without(me, now) {
+            self.health.doubt_own_disk();
+            self.heartbeat(io);
+        }
+        Ok(())
     }
 }

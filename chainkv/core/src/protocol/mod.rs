@@ -37,6 +37,7 @@ use catch_up::{CatchUp, Fetched, Need, Sender};
 use health::{Health, Sample, Verdict};
 use keep::Keep;
 use lineages::Lineages;
+use mend::Mending;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
 use replication::Membership;
@@ -67,9 +68,7 @@ pub(crate) struct Protocol {
     sender: Sender,
     health: Health,
     ticks: u64,
-    /// For how many of those it has been this node's turn to mend itself.
-    damaged_ticks: u64,
-    ticks_without_chain: u64,
+    mending: Mending,
 }
 
 impl Protocol {
@@ -109,8 +108,7 @@ impl Protocol {
             sender: Sender::default(),
             health: Health::new(me.node, settings),
             ticks: 0,
-            damaged_ticks: 0,
-            ticks_without_chain: 0,
+            mending: Mending::default(),
         }
     }
 
@@ -144,7 +142,7 @@ impl Protocol {
             }
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
             Message::Fetch { last, matched, extra_bytes } => {
-                self.sender.on_fetch(io, &self.store, from, (last, matched), extra_bytes)
+                self.sender.on_fetch(io, &mut self.store, from, (last, matched), extra_bytes)
             }
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
@@ -329,11 +327,15 @@ impl Protocol {
                 self.time_a_read(io, now);
             }
             JobOutput::Checkpointed(result, engine) => {
-                if let Some(view) = store.engine_returned(io.host, result, engine)? {
-                    store.end_checkpoint(io.host, view, self.sender.pinned());
+                let view = store.engine_returned(io.host, result, engine);
+                if let Some(view) = self.unless_damaged(io, view)?.flatten() {
+                    self.store.end_checkpoint(io.host, view, self.sender.pinned());
                 }
             }
-            JobOutput::Merged(merged) => store.merged(io.host, merged)?,
+            JobOutput::Merged(merged) => {
+                let merged = store.merged(io.host, merged);
+                self.unless_damaged(io, merged)?;
+            }
             JobOutput::MergeCommitted(result, engine) => {
                 if let Some(view) = store.engine_returned(io.host, result, engine)? {
                     store.merge_committed(io.host, view);
@@ -344,24 +346,38 @@ impl Protocol {
                 store.trim_log(io.host, self.sender.pinned());
             }
             JobOutput::ViewReleased(released) => released?,
-            JobOutput::WritesLookedUp(found) => store.writes_looked_up(io.host, found)?,
+            JobOutput::WritesLookedUp(found) => {
+                let found = store.writes_looked_up(io.host, found);
+                self.unless_damaged(io, found)?;
+            }
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
             JobOutput::Scanned(to, id, result) => {
-                let (answer, counted) = result?;
-                counted.into_iter().for_each(|growth| store.checkpoint_counted(growth));
-                self.scanned(io, to, id, answer)
+                let read = self.unless_unanswerable(io, result)?;
+                match read {
+                    Some((_, Some(growth))) => self.store.checkpoint_counted(growth),
+                    Some((_, None)) => {}
+                    None => self.store.count_failed(),
+                }
+                self.scanned(io, to, id, read.map(|(answer, _)| answer))
             }
-            JobOutput::GrowthCounted(growth) => store.growth_counted(growth?),
+            JobOutput::GrowthCounted(growth) => {
+                let growth = self.unless_damaged(io, growth)?;
+                self.store.growth_counted(growth);
+            }
             JobOutput::LogRead(peer, answer) => {
-                let read = store.log.unless_trimmed(answer);
-                let answer = self.unless_damaged(io, peer, read)?.flatten().unwrap_or_default();
+                let read = store.log_read(io.host, answer);
+                let answer = self.unless_damaged(io, read)?.flatten().unwrap_or_default();
                 // A request is not progress, since this node's own disk may never answer it.
                 if let Some(&Message::Fetched { after, .. }) = answer.first() {
                     self.reconfiguration.log_served(io, peer, after);
                 }
                 self.sender.read(io, peer, answer);
             }
-            JobOutput::Scrubbed(result) => store.scrubbed(io.host, result)?,
+            JobOutput::Scrubbed(result) => {
+                let scrubbed = store.scrubbed(io.host, result);
+                let is_sound = self.unless_damaged(io, scrubbed)?.is_some();
+                sometimes!(io.host, !is_sound, "scrub.finds_damage");
+            }
             JobOutput::LoanMade(peer, loan) => {
                 let (index, answer) = store.loan_made(peer, loan?);
                 if is_node(peer) {
@@ -371,8 +387,9 @@ impl Protocol {
             }
             JobOutput::ChunkRead(peer, answer) => {
                 store.chunk_read(peer);
-                if let Some(chunk) = self.unless_damaged(io, peer, answer)? {
-                    self.send_lent(io, peer, chunk);
+                match self.unless_damaged(io, answer)? {
+                    Some(chunk) => self.send_lent(io, peer, chunk),
+                    None => sometimes!(io.host, "copy.source_is_damaged"),
                 }
             }
             JobOutput::ChunkWritten(table) => {
@@ -389,7 +406,10 @@ impl Protocol {
             JobOutput::EmptyStateMade(empty) => self.empty_state_made(empty?),
             JobOutput::SnapshotWritten(file) => {
                 self.catch_up.wake();
-                self.catch_up.snapshot.written(io, file?)
+                match file {
+                    Err(error) if error.is_damage() => self.catch_up.begin_again(io, &error),
+                    file => self.catch_up.snapshot.written(io, file?),
+                }
             }
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);
@@ -456,7 +476,7 @@ impl Protocol {
             proposing: self.reconfiguration.is_public(),
             caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
             congested: self.store.is_congested(),
-            damaged: self.store.scrub.damage.is_some(),
+            damaged: self.store.damage.is_some(),
             slow: health.slow(),
             synced: started(durable).map_or(0, |it| it.synced_upstream.min(durable)),
             committed: started(committed).map_or(0, |_| committed),

@@ -214,9 +214,11 @@ impl Protocol {
         } else {
             *lookup_pages = would_fit.min(2 * pages).max(*lookup_pages).min(PAGES_MAX);
         }
-        match self.store.learn(io.host, found)? {
-            true => self.go_on(io, read, then),
-            false => self.resume_read(io, read, then),
+        let learned = self.store.learn(io.host, found);
+        match self.unless_unanswerable(io, learned)? {
+            Some(true) => self.go_on(io, read, then),
+            Some(false) => self.resume_read(io, read, then),
+            None => Ok(()),
         }
     }
 
@@ -352,9 +354,15 @@ impl Protocol {
 
     /// The page shows the state at the instant when the read was served, so it may be sent however
     /// late it is, and whatever has become of the chain.
-    pub(super) fn scanned(&mut self, io: &mut Io<'_>, to: NodeId, id: ReadId, answer: Message) {
+    pub(super) fn scanned(
+        &mut self,
+        io: &mut Io<'_>,
+        to: NodeId,
+        id: ReadId,
+        answer: Option<Message>,
+    ) {
         self.reads.scans.retain(|&scan| scan != id);
-        io.send(to, answer);
+        answer.into_iter().for_each(|answer| io.send(to, answer));
     }
 
     /// Whether a client's read may be waiting long for the disk.

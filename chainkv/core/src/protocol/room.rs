@@ -14,6 +14,8 @@ use alloc::boxed::Box;
 use reprise_host::{DiskError, Host, sometimes};
 
 const RETRY_TICKS: u8 = 8;
+/// How long a node with no room for a manifest listens for a chain, before the next process tries.
+const LISTENING_TICKS: u64 = 12;
 
 #[derive(Default)]
 pub(super) enum Room {
@@ -64,6 +66,12 @@ impl Protocol {
             warning!(io.host, "the disk is full; make room, and the node will go on by itself");
         }
         Ok(())
+    }
+
+    /// A node with no room for a manifest runs only to learn whether [`Protocol::make_room`] may act.
+    pub(crate) fn check_manifest(&self) -> Result<(), DiskError> {
+        let has_listened = || self.is_copy_needed() || self.ticks > LISTENING_TICKS;
+        if self.store.lacks_manifest && has_listened() { Err(DiskError::Full) } else { Ok(()) }
     }
 
     pub(super) fn lacks_room(&self) -> bool {

@@ -29,7 +29,7 @@ impl Store {
     pub(crate) fn is_congested(&self) -> bool {
         let has_backlog =
             || self.ready() - self.applied().index > BACKLOG_MAX || !self.can_hold_unapplied();
-        self.is_full() || (self.lookups.for_writes > 0 && has_backlog())
+        self.is_full() || ((self.lookups.for_writes > 0 || self.cannot_apply()) && has_backlog())
     }
 
     /// Whether memory is full until the checkpoint gets further.

@@ -15,7 +15,7 @@ use crate::{CheckEvent, Config};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, Host, Instruments, emit, sometimes};
+use reprise_host::{Disk, DiskError, Host, Instruments, emit, sometimes};
 use siphasher::sip::SipHasher13;
 
 impl Store {
@@ -28,7 +28,9 @@ impl Store {
                 emit!(host, CheckEvent::DamageFound);
                 warning!(host, "setting the data aside to start blank, because {what}");
                 directory::set_aside(&disk, host, directory::ASIDE)?;
-                Store { found_damage: true, ..Store::recover(disk, host, config, hash_key)? }
+                let blank = Store::recover(disk, host, config, hash_key);
+                let blank = blank.or_else(|error| Store::in_memory(host, config, error))?;
+                Store { found_damage: true, ..blank }
             }
             Err(StorageError::Superseded(why)) => {
                 let kept = superseded::set_aside(host, &why)?;
@@ -42,7 +44,7 @@ impl Store {
                 kept.into_iter().for_each(|kept| store.resume(kept));
                 store
             }
-            recovered => recovered?,
+            recovered => recovered.or_else(|error| Store::in_memory(host, config, error))?,
         };
         let strays = core::mem::take(&mut store.strays);
         if !strays.is_empty() {
@@ -63,6 +65,26 @@ impl Store {
         Ok(store)
     }
 
+    /// A blank store that never writes, if `error` is that damaged files leave no room for a real one.
+    /// Only a running node can learn that a chain serves, so that those files may go.
+    fn in_memory(
+        host: &mut dyn Host,
+        config: &Config,
+        error: StorageError,
+    ) -> Result<Store, StorageError> {
+        let disk = host.disk();
+        if error != DiskError::Full.into() || !directory::has_only_set_aside(&*disk)? {
+            return Err(error);
+        }
+        let engine = (config.open_engine)(disk.clone(), directory::STATE, &config.settings, 0)?;
+        let state = (Table::new(engine, 0), Summary::default());
+        let mut store = Store::with_log(disk, host, config, state, 0)?;
+        // A log that is never settled keeps the node from reporting, confirming and copying.
+        store.log.touch();
+        store.log.awaits_snapshot = true;
+        Ok(Store { found_damage: true, lacks_manifest: true, ..store })
+    }
+
     pub(super) fn recover(
         disk: Arc<dyn Disk>,
         instruments: &mut dyn Instruments,
@@ -74,6 +96,16 @@ impl Store {
         let engine = directory::open_engine(&disk, instruments, config, origin)?;
         let table = Table::new(engine, hash_key);
         let summary = Summary::decode(table.view().summary(), Owner::of(config))?;
+        Store::with_log(disk, instruments, config, (table, summary), origin)
+    }
+
+    fn with_log(
+        disk: Arc<dyn Disk>,
+        instruments: &mut dyn Instruments,
+        config: &Config,
+        (table, summary): (Table, Summary),
+        origin: u64,
+    ) -> Result<Store, StorageError> {
         let checkpoint = summary.applied;
         let log = Log::recover(disk.clone(), instruments, checkpoint)?;
         version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
@@ -95,6 +127,8 @@ impl Store {
             has_awaited_merge: false,
             loans: Loans::default(),
             scrub: Scrub::from(origin),
+            damage: None,
+            lacks_manifest: false,
             deleted: None,
             viewers: 0,
             lookups: Lookups::default(),

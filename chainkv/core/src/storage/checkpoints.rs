@@ -4,21 +4,21 @@
 //! itself runs beside those. If merging falls behind, the next checkpoint waits for it.
 //! Memory then fills, and the node takes entries only as fast as merges end.
 //! A job that finds the disk full is tried again, since an exit would cost the node its vote.
-//! After a merge has met damage there are no more, and checkpoints pile up until the node is rebuilt.
+//! After a merge has met damage there are no more, and checkpoints pile up until the node is rebuilt,
+//! or until only the log's room is left.
 
 use crate::engine::{Change, Engine, Merged, StorageError, View};
 use crate::io::warning;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
-use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::{DiskError, Host, Instant, Span, sometimes};
 
 const REST_TICKS: u8 = 2;
 
-/// Gives a checkpoint's changes in order, from the view of the one before.
-type Sort = Arc<dyn Fn(&dyn View) -> Result<Vec<Change>, StorageError> + Send + Sync>;
+/// Gives a checkpoint's changes in order, from the view of the one before, unless that is damaged.
+type Sort = Arc<dyn Fn(Option<&dyn View>) -> Result<Vec<Change>, StorageError> + Send + Sync>;
 
 pub(super) struct Checkpoints {
     /// `None` while a job owns it.
@@ -33,8 +33,10 @@ pub(super) struct Checkpoints {
     is_back: bool,
     /// Whether a snapshot is waiting for the jobs to end.
     is_held: bool,
-    /// Whether a merge has met damage. To merge around that table could revive what it hides.
+    /// Whether a job has met damage. To merge around that table could revive what it hides.
     pub(super) cannot_merge: bool,
+    /// The free bytes that checkpoints leave alone when they pile up, since a full log ends the process.
+    pub(super) log_room: u64,
     /// Counts the jobs that writes may have to wait for, and says when the latest began.
     pub(super) step: (u64, Instant),
 }
@@ -70,6 +72,7 @@ impl Checkpoints {
             is_back: false,
             is_held: false,
             cannot_merge: false,
+            log_room: 0,
             step,
         }
     }
@@ -86,17 +89,15 @@ impl Checkpoints {
         self.rest.is_some() && (self.waiting.is_some() || self.writing.is_some())
     }
 
-    /// Whether the job that had the engine has succeeded. If it lacked room, it will be tried again.
+    /// Whether the job that had the engine has succeeded. If not, it will be tried again.
     pub(super) fn has_committed(
         &mut self,
         host: &mut dyn Host,
         result: Result<(), StorageError>,
     ) -> Result<bool, StorageError> {
-        let (checkpoint, has_succeeded) =
-            (self.writing.take(), self.unless_full(host, result)?.is_some());
-        self.waiting = self.waiting.take().or(checkpoint.filter(|_| !has_succeeded));
-        self.rest.take_if(|_| has_succeeded);
-        Ok(has_succeeded)
+        self.waiting = self.waiting.take().or(self.writing.take().filter(|_| result.is_err()));
+        self.rest.take_if(|_| result.is_ok());
+        Ok(self.unless_full(host, result)?.is_some())
     }
 
     fn unless_full<T>(
@@ -104,6 +105,7 @@ impl Checkpoints {
         host: &mut dyn Host,
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
+        self.cannot_merge |= result.as_ref().is_err_and(StorageError::is_damage);
         let Err(StorageError::Disk(DiskError::Full)) = result else { return result.map(Some) };
         sometimes!(host, "checkpoint.lacks_room");
         if self.rest.replace(REST_TICKS).is_none() {
@@ -132,21 +134,20 @@ impl Checkpoints {
         self.advance(host);
     }
 
-    /// Gives the damage that the merge met, if any.
     pub(super) fn merged(
         &mut self,
         host: &mut dyn Host,
         merged: Result<Merged, StorageError>,
-    ) -> Result<Option<String>, StorageError> {
+    ) -> Result<(), StorageError> {
         sometimes!(host, self.engine.is_none(), "merge.ends_during_checkpoint");
-        let (merged, damage) = match self.unless_full(host, merged) {
-            Err(StorageError::Damaged(what)) => (None, Some(what)),
-            merged => (merged?, None),
-        };
-        self.cannot_merge = damage.is_some();
-        self.merging = merged.map_or(Merging::Idle, Merging::Uncommitted);
-        self.advance(host);
-        Ok(damage)
+        self.merging = Merging::Idle;
+        let result = self.unless_full(host, merged).map(|merged| {
+            self.merging = merged.map_or(Merging::Idle, Merging::Uncommitted);
+        });
+        if result.as_ref().err().is_none_or(StorageError::is_damage) {
+            self.advance(host);
+        }
+        result
     }
 
     /// For a job, which must see that it gets to [`Checkpoints::give_back`].
@@ -180,6 +181,7 @@ impl Checkpoints {
     fn advance(&mut self, host: &mut dyn Host) {
         let (Some(engine), None | Some(0)) = (&self.engine, self.rest) else { return };
         let is_behind = engine.is_behind() && !self.cannot_merge;
+        let room_min = (engine.is_behind() && self.cannot_merge).then_some(self.log_room);
         if matches!(self.merging, Merging::Idle)
             && !self.is_held
             && !self.cannot_merge
@@ -197,9 +199,14 @@ impl Checkpoints {
         if let Some((sort, summary)) = self.waiting.take_if(|_| !is_behind) {
             let mut engine = self.lend(host);
             self.writing = Some((sort.clone(), summary.clone()));
+            let is_sound = !self.cannot_merge;
             job::spawn(host, move |host| {
                 sometimes!(host, "checkpoint.writing");
-                let changes = sort(&*engine.view());
+                let is_short = |min| host.disk().free_bytes().is_some_and(|room| room < min);
+                let changes = match room_min.is_some_and(is_short) {
+                    true => Err(DiskError::Full.into()),
+                    false => sort(is_sound.then_some(&*engine.view())),
+                };
                 let written = changes.and_then(|it| engine.commit(Some((it, &summary)), merged));
                 JobOutput::Checkpointed(written, engine)
             });

@@ -61,6 +61,11 @@ impl Counts {
         !must_wait
     }
 
+    fn give_up(&mut self) {
+        self.checkpoints_left = 0;
+        self.growths.clear();
+    }
+
     /// Says whether a job is to find how many keys the checkpoint at `to` adds.
     fn begin_growth(&mut self, to: u64) -> bool {
         if self.growths.contains_key(&to) {
@@ -70,8 +75,7 @@ impl Counts {
             self.checkpoints_left = self.checkpoints_left.saturating_sub(1);
         }
         if self.checkpoints_left == 0 || self.jobs == JOBS_MAX {
-            self.checkpoints_left = 0;
-            self.growths.clear();
+            self.give_up();
             return false;
         }
         self.growths.insert(to, None);
@@ -124,9 +128,19 @@ impl Store {
         });
     }
 
-    pub(crate) fn growth_counted(&mut self, growth: Growth) {
+    /// If the job has met damage, the next count begins afresh.
+    pub(crate) fn growth_counted(&mut self, growth: Option<Growth>) {
         self.counts.jobs -= 1;
-        self.keep(growth);
+        match growth {
+            Some(growth) => self.keep(growth),
+            None => self.counts.give_up(),
+        }
+    }
+
+    /// A read has met damage. If it was counting the checkpoint, later counts must not wait for it.
+    pub(crate) fn count_failed(&mut self) {
+        self.counts.counting = None;
+        self.counts.give_up();
     }
 
     pub(crate) fn checkpoint_counted(&mut self, growth: Growth) {

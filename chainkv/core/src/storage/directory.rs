@@ -244,6 +244,12 @@ fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64
     names.filter_map(number).max().map_or(0, |last| u64::from(last) + 1)
 }
 
+/// Whether there are damaged files, and no other data.
+pub(super) fn has_only_set_aside(disk: &dyn Disk) -> Result<bool, DiskError> {
+    let names = disk.list()?;
+    Ok(names.iter().any(|it| it.starts_with(ASIDE)) && !names.iter().any(|it| is_data_file(it)))
+}
+
 /// Frees the space that damaged files take.
 pub(crate) fn remove_set_aside(disk: &dyn Disk, host: &mut dyn Instruments) {
     for name in disk.list().into_iter().flatten().filter(|name| name.starts_with(ASIDE)) {

@@ -1,7 +1,7 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{self, Follows, LogFiles, LogRange, Place, ReadError, Segment, Segments};
+use super::segments::{self, Follows, LogFiles, LogRange, Place, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
@@ -30,6 +30,8 @@ pub(crate) struct Log {
     pub(super) awaits_snapshot: bool,
     /// The numbers of the oldest segments, while an IO task is reading them. Only peers need those.
     pub(crate) unread: Option<Vec<u64>>,
+    /// The entries up to this index may be in a damaged file that cannot be trimmed yet.
+    pub(crate) unsound_to: u64,
 }
 
 /// What replaying the batches gives.
@@ -140,6 +142,7 @@ impl Log {
             syncing: None,
             awaits_snapshot: false,
             unread: None,
+            unsound_to: 0,
         })
     }
 
@@ -150,8 +153,8 @@ impl Log {
     ) -> Result<Log, StorageError> {
         let disk = host.disk();
         match Log::read(&disk, host, &numbers, u64::MAX) {
-            Err(StorageError::Damaged(what)) => {
-                warning!(host, "removing checkpointed log, because {what}");
+            Err(error) if error.is_damage() => {
+                warning!(host, "removing checkpointed log, because of {error}");
                 segments::remove_all(&*disk, &numbers)?;
                 Log::read(&disk, host, &[], 0)
             }
@@ -188,14 +191,14 @@ impl Log {
             match Log::read(disk, instruments, &numbers[first..], checkpoint) {
                 Ok(log) if first == 0 || reaches(&log) => return Ok((log, first)),
                 Ok(_) => untried.end = first,
-                Err(StorageError::Damaged(what)) => {
-                    (untried.start, damage) = (first + 1, Some(what))
+                Err(error) if error.is_damage() => {
+                    (untried.start, damage) = (first + 1, Some(error))
                 }
                 Err(error) => return Err(error),
             }
             first = match damage {
                 None => first.saturating_sub(numbers.len() - first),
-                Some(what) if untried.is_empty() => return Err(StorageError::Damaged(what)),
+                Some(error) if untried.is_empty() => return Err(error),
                 Some(_) => untried.start.midpoint(untried.end),
             };
         }
@@ -305,16 +308,20 @@ impl Log {
         self.segments.files_after(checkpoint)
     }
 
-    /// What came of reading a range, or `None` if the log was trimmed meanwhile.
-    pub(crate) fn unless_trimmed<T>(
-        &self,
-        read: Result<T, ReadError>,
-    ) -> Result<Option<T>, StorageError> {
-        match read {
-            Ok(value) => Ok(Some(value)),
-            Err(ReadError::Missing(segment)) => self.segments.check_trimmed(segment).map(|()| None),
-            Err(ReadError::Storage(error)) => Err(error),
-        }
+    /// As [`Log::range`], for entries that are not applied yet.
+    pub(crate) fn durable_in_memory(&self, after: u64, limit: u64) -> Vec<Entry> {
+        let durable = self.unapplied_after(after).take((self.durable - after) as usize);
+        let within = durable.scan(0, |weight, entry| {
+            let has_room = *weight < limit;
+            *weight += entry.weight();
+            has_room.then(|| entry.clone())
+        });
+        within.collect()
+    }
+
+    /// The index up to which the log must be trimmed to be rid of this segment, if it can be.
+    pub(super) fn base_without(&self, segment: u64) -> Option<u64> {
+        self.segments.base_without(segment)
     }
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {

@@ -42,6 +42,10 @@ pub(super) struct Lookups {
     pub(super) last_round: Option<u64>,
     /// Ticks since one ended, or since there was none.
     ticks_waited: u64,
+    /// The index that had been applied when a lookup for entries last met damage.
+    failed_at: Option<u64>,
+    /// Whether that was since the last tick, so that it is too soon to try again.
+    is_resting: bool,
 }
 
 /// The output of a lookup.
@@ -152,7 +156,7 @@ impl Store {
 
     /// Whether the next entry has its keys in memory. If not, a lookup for it is under way.
     pub(super) fn look_up_next(&mut self, host: &mut dyn Host) -> bool {
-        if self.lookups.for_writes > 0 {
+        if self.lookups.for_writes > 0 || self.lookups.is_resting {
             return false;
         }
         let (applied, mut keys) = (Some(self.applied().index), self.wanted_by_next());
@@ -216,10 +220,18 @@ impl Store {
         found: Found,
     ) -> Result<(), StorageError> {
         self.lookups.for_writes -= 1;
+        if found.values.is_err() {
+            (self.lookups.failed_at, self.lookups.is_resting) = (Some(self.applied().index), true);
+        }
         if let Some(values) = self.end_lookup(host, found)? {
             self.table.hold(values);
         }
         Ok(())
+    }
+
+    /// Whether damage holds up the next entry. To skip it, or to fail it, would make replicas differ.
+    pub(crate) fn cannot_apply(&self) -> bool {
+        self.lookups.failed_at == Some(self.applied().index)
     }
 
     /// Tells one round of lookups for entries from the next, while one is under way.
@@ -239,6 +251,7 @@ impl Store {
 
     /// To be called at each tick. Returns whether lookups have stood still since the last.
     pub(crate) fn tick_lookups(&mut self) -> bool {
+        self.lookups.is_resting = false;
         self.lookups.ticks_waited += u64::from(self.is_looking_up());
         self.lookups.ticks_waited > 1
     }

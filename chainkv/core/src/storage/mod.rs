@@ -59,6 +59,7 @@ pub use version::DISK_VERSION;
 
 use crate::engine::{FileId, StorageError, View};
 use crate::{Chain, Config, Entry, Position, command};
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use count::Counts;
@@ -101,6 +102,10 @@ pub(crate) struct Store {
     pub(crate) found_incoming: Incoming,
     loans: Loans,
     pub(crate) scrub: Scrub,
+    /// The first damage that a job has met in the present state or log.
+    pub(crate) damage: Option<String>,
+    /// Whether not even an empty manifest fitted beside damaged files. Nothing may be written then.
+    pub(crate) lacks_manifest: bool,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
     deleted: Option<Table>,
     /// Jobs that hold a view of the engine, or must end for some other reason before a snapshot is installed.

@@ -1,19 +1,23 @@
 //! Beginning checkpoints, taking them and merges into use, and trimming the log that they cover.
 
 use super::Store;
+use super::segments::{ReadError, Segment};
 use super::summary::Owner;
 use crate::CheckEvent;
 use crate::engine::{Engine, Merged, StorageError, View};
-use crate::io::info;
+use crate::io::{info, warning};
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use reprise_host::{Host, Instant, buggify, emit, sometimes};
 
 /// Tables are copied far faster than log is replayed. So whatever `log_retain_bytes` allows, an absent
 /// node gains nothing from more log than this fraction of the data, or this many bytes.
 const DATA_PER_LOG_BYTE: u64 = 4;
 const LOG_USEFUL_MIN: u64 = 256 << 20;
+/// Twice what a node may log before it takes no more entries, when its checkpoint waits.
+const CHECKPOINTS_OF_LOG_ROOM: u64 = 8;
 
 impl Store {
     /// A number that changes with each step of checkpointing and merging, while one is under way.
@@ -31,6 +35,9 @@ impl Store {
         if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
             return;
         }
+        let settings = &self.config.settings;
+        self.table.checkpoints.log_room =
+            CHECKPOINTS_OF_LOG_ROOM * settings.checkpoint_bytes + settings.segment_bytes;
         self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
         self.next_checkpoint = self.summary.applied;
         (self.unsaved_bytes, self.merges_awaited) = (0, 0);
@@ -61,7 +68,7 @@ impl Store {
 
     /// Whether a checkpoint is waiting for room on the disk.
     pub(crate) fn lacks_room(&self) -> bool {
-        self.table.checkpoints.lacks_room()
+        self.table.checkpoints.lacks_room() || self.lacks_manifest
     }
 
     /// Takes a finished checkpoint into use.
@@ -100,14 +107,32 @@ impl Store {
             trimmed.extend(self.log.trim(unwanted, retain + settings.log_pin_bytes));
             trimmed.extend(self.log.trim(saved, retain + room));
         }
+        remove_trimmed(host, trimmed);
+    }
+
+    /// What came of reading the log, or `None` if that part is trimmed by now. Damage to a file that
+    /// the checkpoint covers costs only the log up to there.
+    pub(crate) fn log_read<T>(
+        &mut self,
+        host: &mut dyn Host,
+        read: Result<T, ReadError>,
+    ) -> Result<Option<T>, StorageError> {
+        let (segment, error) = match read {
+            Ok(value) => return Ok(Some(value)),
+            Err(ReadError::Storage(error)) => return Err(error),
+            Err(ReadError::Unsound(segment, error)) => (segment, error),
+        };
+        let Some(base) = self.log.base_without(segment).filter(|&it| it <= self.checkpoint.index)
+        else {
+            self.log.unsound_to = self.log.durable_index();
+            return Err(error);
+        };
+        let trimmed = self.log.trim(base, 0);
         if !trimmed.is_empty() {
-            sometimes!(host, "log.trimmed");
-            emit!(host, CheckEvent::LogTrimmed);
-            job::spawn_io(host, move |host| {
-                let disk = host.disk();
-                JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
-            });
+            warning!(host, "removing checkpointed log, because of {error}");
         }
+        remove_trimmed(host, trimmed);
+        Ok(None)
     }
 
     pub(crate) fn merged(
@@ -115,10 +140,7 @@ impl Store {
         host: &mut dyn Host,
         merged: Result<Merged, StorageError>,
     ) -> Result<(), StorageError> {
-        if let Some(damage) = self.table.checkpoints.merged(host, merged)? {
-            self.scrub.note_damage(host, damage);
-        }
-        Ok(())
+        self.table.checkpoints.merged(host, merged)
     }
 
     /// Whether damage keeps the tables from being merged, so that they take ever more room.
@@ -131,5 +153,16 @@ impl Store {
         self.has_awaited_merge = self.is_full();
         let old = self.table.replace_view(view);
         self.release(host, old, ());
+    }
+}
+
+fn remove_trimmed(host: &mut dyn Host, trimmed: Vec<Segment>) {
+    if !trimmed.is_empty() {
+        sometimes!(host, "log.trimmed");
+        emit!(host, CheckEvent::LogTrimmed);
+        job::spawn_io(host, move |host| {
+            let disk = host.disk();
+            JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))
+        });
     }
 }

@@ -1,15 +1,13 @@
 //! Reading all the data again in the background, so that cold data cannot rot unnoticed on every
-//! replica. The store only notes what it finds; `protocol/mend.rs` decides when to act on that.
+//! replica. `protocol/mend.rs` decides what to do about damage.
 
 use super::Store;
 use super::directory::STATE;
 use super::segments::{LogFiles, ReadError};
 use crate::constants::TICK;
 use crate::engine::{FileId, StorageError, View};
-use crate::io::warning;
 use crate::job::{self, JobOutput};
-use alloc::string::String;
-use reprise_host::{Disk, DiskError, Host, sometimes};
+use reprise_host::{Disk, DiskError, Host};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The most that is read for each tick, whatever `scrub_ms` says. 12 TB then take about four days.
@@ -26,19 +24,11 @@ pub(crate) struct Scrub {
     ticks: u64,
     is_reading: bool,
     pub(crate) bytes_read: u64,
-    pub(crate) damage: Option<String>,
 }
 
 impl Scrub {
     pub(super) fn from(next: u64) -> Scrub {
         Scrub { next, ..Scrub::default() }
-    }
-
-    pub(crate) fn note_damage(&mut self, host: &mut dyn Host, what: String) {
-        if self.damage.is_none() {
-            warning!(host, "{what}; this node will copy the data again once it can be spared");
-            self.damage = Some(what);
-        }
     }
 }
 
@@ -50,7 +40,7 @@ impl Store {
         let ticks_a_pass = self.config.settings.scrub_ms.div_ceil(TICK.as_micros() / 1_000);
         let Some(share) = (1_000 * self.state_bytes()).checked_div(ticks_a_pass) else { return };
         let scrub = &mut self.scrub;
-        if scrub.is_reading || scrub.damage.is_some() {
+        if scrub.is_reading || self.damage.is_some() {
             return;
         }
         scrub.credit = scrub.credit.min(0) + share.min(1_000 * TICK_BYTES_MAX) as i64;
@@ -71,18 +61,11 @@ impl Store {
         host: &mut dyn Host,
         result: Result<Scrubbed, ReadError>,
     ) -> Result<(), StorageError> {
-        let scrub = &mut self.scrub;
-        scrub.is_reading = false;
-        match self.log.unless_trimmed(result) {
-            Ok(Some((bytes, next))) => {
-                (scrub.next, scrub.bytes_read) = (next, scrub.bytes_read + bytes);
-                scrub.credit -= 1_000 * bytes as i64;
-            }
-            Err(StorageError::Damaged(what)) => {
-                sometimes!(host, "scrub.finds_damage");
-                scrub.note_damage(host, what);
-            }
-            other => _ = other?,
+        self.scrub.is_reading = false;
+        if let Some((bytes, next)) = self.log_read(host, result)? {
+            let scrub = &mut self.scrub;
+            (scrub.next, scrub.bytes_read) = (next, scrub.bytes_read + bytes);
+            scrub.credit -= 1_000 * bytes as i64;
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use super::segment_format::{
     HEADER_BYTES, MARKER, Remainder, SegmentFormat, segment_name, segment_number,
 };
 use super::version;
-use crate::engine::StorageError;
+use crate::engine::{StorageError, read_written};
 use crate::job::{self, JobOutput};
 use crate::{Entry, Position};
 use alloc::collections::VecDeque;
@@ -24,7 +24,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub(super) fn remove(self, disk: &dyn Disk) -> Result<(), DiskError> {
-        disk.remove(&segment_name(self.format.number))
+        disk.remove_if_present(&segment_name(self.format.number))
     }
 }
 
@@ -66,7 +66,7 @@ impl Segments {
             let file = log.disk.open(&name)?;
             super::trust(&*file)?;
             let mut bytes = vec![0; file.size()? as usize];
-            file.read(0, &mut bytes)?;
+            read_written(&*file, &name, 0, &mut bytes)?;
 
             // Only the very last write can have been unsynced.
             let is_last_segment = Some(&number) == numbers.last();
@@ -243,12 +243,13 @@ impl Segments {
         LogFiles((first.segment..=last.segment).map(durable).collect())
     }
 
-    /// A segment that could not be opened is damage, unless it has been given up.
-    pub(super) fn check_trimmed(&self, number: u64) -> Result<(), StorageError> {
+    /// The index up to which entries go with this segment and those before it. It is 0 if they are gone.
+    pub(super) fn base_without(&self, number: u64) -> Option<u64> {
         if self.segments.front().is_some_and(|oldest| number < oldest.format.number) {
-            return Ok(());
+            return Some(0);
         }
-        Err(StorageError::Damaged(format!("{} is missing", segment_name(number))))
+        let inside = self.places.partition_point(|place| place.segment <= number);
+        self.places.get(inside).map(|later| later.after.index)
     }
 
     /// Gives up the oldest segment if it holds nothing after index `up_to`, and at least `retain`
@@ -289,8 +290,8 @@ pub(crate) struct LogRange {
 
 /// Why a part of the log was not read.
 pub(crate) enum ReadError {
-    /// The segment with this number has no file.
-    Missing(u64),
+    /// The segment with this number is damaged, or has no file.
+    Unsound(u64, StorageError),
     Storage(StorageError),
 }
 
@@ -302,9 +303,21 @@ impl<E: Into<StorageError>> From<E> for ReadError {
 
 fn open_segment(disk: &dyn Disk, number: u64) -> Result<Arc<dyn File>, ReadError> {
     match disk.open(&segment_name(number)) {
-        Err(DiskError::NotFound) => Err(ReadError::Missing(number)),
+        Err(DiskError::NotFound) => {
+            let what = format!("{} is missing", segment_name(number));
+            Err(ReadError::Unsound(number, StorageError::Damaged(what)))
+        }
         opened => Ok(opened?),
     }
+}
+
+fn read_segment(file: &dyn File, number: u64, at: u64, bytes: &mut [u8]) -> Result<(), ReadError> {
+    read_written(file, &segment_name(number), at, bytes)
+        .map_err(|it| ReadError::Unsound(number, it))
+}
+
+fn unsound(segment: u64, offset: u64) -> ReadError {
+    ReadError::Unsound(segment, damaged(segment, offset))
 }
 
 /// Segments, each with how many of its bytes are durable. They may be removed before they are read.
@@ -317,14 +330,14 @@ impl LogFiles {
             let file = open_segment(disk, format.number)?;
             file.drop_cache()?;
             let mut bytes = vec![0; durable.min(file.size()?) as usize];
-            file.read(0, &mut bytes)?;
+            read_segment(&*file, format.number, 0, &mut bytes)?;
             if SegmentFormat::from_header(&bytes, format.number)?.is_none() {
-                return Err(damaged(format.number, 0).into());
+                return Err(unsound(format.number, 0));
             }
             let mut end = format.first_offset() as u64;
             while end < durable {
                 let frame = format.body(&bytes[end as usize..], end);
-                end += frame.ok_or_else(|| damaged(format.number, end))?.1 as u64;
+                end += frame.ok_or_else(|| unsound(format.number, end))?.1 as u64;
             }
         }
         Ok(())
@@ -342,11 +355,11 @@ impl LogRange {
                 None => open_segment(disk, place.segment)?,
             };
             bytes.resize(place.size, 0);
-            file.read(place.offset, &mut bytes)?;
+            read_segment(&*file, place.segment, place.offset, &mut bytes)?;
             open = Some((place.segment, file));
             let (mut batch, _) = Batch::decode(&bytes, &format, place.offset)
                 .filter(|(batch, _)| batch.after == place.after)
-                .ok_or_else(|| damaged(place.segment, place.offset))?;
+                .ok_or_else(|| unsound(place.segment, place.offset))?;
 
             let wanted = (after - place.after.index) as usize..(end - place.after.index) as usize;
             for entry in batch.entries.drain(wanted).map(Entry::into_owned) {

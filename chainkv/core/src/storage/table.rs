@@ -114,7 +114,9 @@ impl Table {
             Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
-        let sort = move |view: &dyn View| with_expired_ids(&frozen, view);
+        let sort = move |view: Option<&dyn View>| {
+            view.map_or_else(|| Ok(sorted(&frozen)), |view| with_expired_ids(&frozen, view))
+        };
         self.checkpoints.begin(host, Arc::new(sort), summary);
     }
 

@@ -182,6 +182,21 @@ fn a_damaged_checkpoint_of_format_2_is_upgraded_whole_or_set_aside() {
 }
 
 #[test]
+fn rot_in_any_log_file_of_format_2_is_upgraded_whole_or_set_aside() {
+    let logs = FORMAT_2[0].keys().filter(|name| segment_number(name).is_some());
+    for (place, name) in logs.enumerate() {
+        let mut files = FORMAT_2[0].clone();
+        files.get_mut(name).unwrap()[60] ^= 1;
+        let disk = Memory::of(files.clone());
+        boot(&disk).unwrap();
+        if place == 0 || !disk.files().contains_key("aside.0.state") {
+            assert_has_all_of_format_2(&disk);
+            assert_eq!(end_of(&files), end_of(&FORMAT_2[0]), "a conversion would lose entries");
+        }
+    }
+}
+
+#[test]
 fn a_damaged_log_is_converted_only_when_that_is_asked_for() {
     let mut files = FORMAT_1[0].clone();
     files.values_mut().nth_back(1).unwrap()[20] ^= 1;

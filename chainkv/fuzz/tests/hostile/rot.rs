@@ -127,3 +127,224 @@ fn a_node_that_cannot_merge_does_not_wait_for_ever_for_an_absent_one() {
     write(&mut rig, 100..500);
     rig.wait(Span::secs(90));
 }
+
+fn field(rig: &Rig, node: usize, name: &str) -> String {
+    let prefix = format!("{name}:");
+    rig.status(node).lines().find_map(|it| it.strip_prefix(&prefix)).unwrap().into()
+}
+
+fn set_aside(rig: &Rig) -> Vec<usize> {
+    (0..NODES).filter(|&node| !names(&rig.disks()[node], "aside.").is_empty()).collect()
+}
+
+/// Repeats a command for up to a minute, until it succeeds.
+fn insist(rig: &mut Rig, command: &str) -> Option<String> {
+    let mut client = None;
+    for _ in 0..600 {
+        let conn = *client.get_or_insert_with(|| {
+            let conn = rig.log_in();
+            rig.send(conn, command.as_bytes());
+            conn
+        });
+        match rig.ask(conn, "") {
+            reply if reply.starts_with('-') => client = None,
+            reply if !reply.is_empty() => {
+                rig.leave(conn);
+                return Some(reply);
+            }
+            _ => {}
+        }
+        rig.wait(Span::millis(100));
+    }
+    None
+}
+
+#[track_caller]
+fn assert_is_whole(rig: &mut Rig, keys: usize) {
+    for node in 0..NODES {
+        let state = ["voter", "blank", "damage_found"].map(|name| field(rig, node, name));
+        assert_eq!(state, ["1", "0", "0"], "node {node}");
+    }
+    for key in 0..keys {
+        assert!(insist(rig, &format!("GET key{key:03}\n")).unwrap().contains(&value()));
+    }
+}
+
+fn rot_first_blocks(disk: &Memory) {
+    names(disk, "table.").iter().for_each(|name| flip(disk, name, 500));
+}
+
+const HARMS: [fn(&Memory, &str); 4] = [
+    |disk, name| flip(disk, name, 3_000),
+    |disk, name| disk.fail_sector(name, 3_000),
+    |disk, name| disk.put(name, disk.get(name)[..3_000].into()),
+    |disk, name| reprise_host::Disk::remove(disk, name).unwrap(),
+];
+
+#[test]
+fn the_last_survivor_hands_on_all_its_data_whichever_log_file_has_rotted() {
+    // The checkpoint covers the first file, and not the fourth.
+    for (file, harm) in [0, 3].into_iter().flat_map(|file| HARMS.map(|harm| (file, harm))) {
+        let mut rig = Rig::serving(small(0));
+        rig.supervise(Span::secs(1));
+        write(&mut rig, 0..110);
+        let [disk, ..] = rig.disks();
+        harm(&disk, &names(&disk, "log.")[file]);
+        rig.partition(true);
+        rig.wait(Span::secs(10));
+        (1..NODES).for_each(|node| rig.restart(node, Default::default()));
+        rig.partition(false);
+        rig.wait(Span::secs(20));
+        assert_eq!(set_aside(&rig), [0; 0]);
+
+        let ids = Vec::from_iter((0..NODES).map(|node| field(&rig, node, "boot_id")));
+        let operator = rig.log_in();
+        rig.ask(operator, &format!("AUTH operator {}\n", chainkv_fuzz::PASSWORD));
+        assert_eq!(rig.ask(operator, &format!("CHAINKV RECOVER {}\n", ids.join(" "))), "+OK\r\n");
+        rig.wait(Span::secs(30));
+        assert_is_whole(&mut rig, 110);
+    }
+}
+
+#[test]
+fn a_chain_forms_though_the_best_log_rots_after_a_restart_of_all() {
+    let mut rig = Rig::serving(small(0));
+    write(&mut rig, 0..70);
+    let mut disks = rig.disks().map(|disk| Memory::of(disk.files()));
+    write(&mut rig, 70..110);
+    disks[3] = Memory::of(rig.disks()[3].files());
+    let mut rig = Rig::boot(disks.clone(), small(0)).unwrap();
+    rig.supervise(Span::secs(1));
+    names(&disks[3], "log.").iter().for_each(|name| flip(&disks[3], name, 100));
+    rig.wait(Span::secs(30));
+    assert_is_whole(&mut rig, 110);
+}
+
+#[test]
+fn a_rebuild_ends_though_all_peers_lack_the_same_checkpointed_log() {
+    for harm in HARMS {
+        let mut rig = Rig::serving(small(0));
+        write(&mut rig, 0..100);
+        rig.disks().iter().for_each(|disk| harm(disk, &names(disk, "log.")[0]));
+        rig.restart(2, Default::default());
+        rig.wait(Span::secs(20));
+        assert_is_whole(&mut rig, 100);
+    }
+}
+
+#[test]
+fn a_boot_does_without_unreadable_checkpointed_log_and_sets_nothing_aside_for_other() {
+    let mut rig = Rig::serving(small(0));
+    write(&mut rig, 0..100);
+    for (file, is_needed) in [(0, false), (3, true)] {
+        let disks = rig.disks().map(|disk| Memory::of(disk.files()));
+        disks[2].fail_sector(&names(&disks[2], "log.")[file], 3_000);
+        let booted = Rig::boot(disks.clone(), small(0));
+        if is_needed {
+            assert!(booted.is_err() && disks[2].files() == rig.disks()[2].files());
+        } else {
+            let mut rig = booted.unwrap();
+            rig.wait(Span::secs(10));
+            assert_is_whole(&mut rig, 100);
+        }
+    }
+}
+
+#[test]
+fn an_unreadable_sector_is_mended_like_rot_and_stops_no_rebuild() {
+    for scrub_ms in [0, 1_000] {
+        let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(scrub_ms) });
+        rig.supervise(Span::millis(200));
+        write(&mut rig, 0..100);
+        for disk in &rig.disks()[2..] {
+            disk.fail_sector(&names(disk, "table.")[0], 10_000);
+        }
+        rig.restart(1, Default::default());
+        rig.wait(Span::secs(90));
+        assert_eq!(set_aside(&rig), [2, 3, 4]);
+        assert_is_whole(&mut rig, 100);
+    }
+}
+
+#[test]
+fn requests_that_meet_rot_on_four_nodes_are_answered_with_no_operator() {
+    for (command, reply) in [
+        ("DBSIZE\n", ":151"),
+        ("SCAN 0 COUNT 1000\n", "key099"),
+        ("GET key000\n", "vvv"),
+        ("SET key000 other NX\n", "$-1"),
+    ] {
+        let mut rig = Rig::serving(small(0));
+        rig.supervise(Span::secs(5));
+        write(&mut rig, 0..150);
+        rig.disks()[1..].iter().for_each(|disk| rot_first_blocks(disk));
+        assert!(insist(&mut rig, command).is_some_and(|it| it.contains(reply)), "{command}");
+        rig.wait(Span::secs(60));
+        assert!(!set_aside(&rig).is_empty(), "{command}");
+        assert!(insist(&mut rig, "GET key000\n").unwrap().contains(&value()));
+        assert!(insist(&mut rig, "SET other 1\n").is_some());
+    }
+}
+
+#[test]
+fn reads_that_meet_rot_on_all_five_leave_three_copies_that_take_writes() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(0) });
+    rig.supervise(Span::ZERO);
+    write(&mut rig, 0..150);
+    rig.disks().iter().for_each(|disk| rot_first_blocks(disk));
+    assert_eq!(insist(&mut rig, "DBSIZE\n"), None);
+    rig.wait(Span::secs(20));
+    assert!(set_aside(&rig).len() <= 2);
+    write(&mut rig, 100..110);
+    assert!(insist(&mut rig, "GET key050\n").unwrap().contains(&value()));
+}
+
+#[test]
+fn nodes_that_cannot_merge_are_mended_before_their_logs_lack_room() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, log_pin_bytes: 0, ..small(0) });
+    rig.supervise(Span::secs(1));
+    write(&mut rig, 0..100);
+    for disk in &rig.disks()[1..] {
+        flip(disk, &names(disk, "table.")[0], 10_000);
+        disk.leave_room(2 << 20);
+    }
+    for key in (100..200).cycle().take(4_000) {
+        assert!(insist(&mut rig, &format!("SET key{key:03} {}\n", value())).is_some());
+    }
+    rig.wait(Span::secs(60));
+    assert_is_whole(&mut rig, 200);
+}
+
+#[test]
+fn a_node_that_cannot_merge_does_not_wait_for_ever_for_one_that_cannot_join() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(0) });
+    rig.supervise(Span::secs(1));
+    write(&mut rig, 0..100);
+    let too_small = Memory::of([].into());
+    too_small.leave_room(40 << 10);
+    rig.restart(4, too_small);
+    rig.wait(Span::secs(10));
+    let disk = &rig.disks()[1];
+    flip(disk, &names(disk, "table.")[0], 10_000);
+    write(&mut rig, 100..500);
+    rig.wait(Span::secs(90));
+    assert_eq!((set_aside(&rig), &*field(&rig, 4, "blank")), (vec![1], "1"));
+    assert!(!has_found_damage(&rig, 1));
+}
+
+#[test]
+fn damaged_files_that_fill_a_disk_go_once_a_chain_serves_and_no_sooner() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(0) });
+    rig.supervise(Span::secs(1));
+    write(&mut rig, 0..100);
+    let disk = Memory::of(rig.disks()[2].files());
+    disk.put("state", vec![0; 1 << 20]);
+    disk.leave_room(0);
+    rig.partition(true);
+    rig.restart(2, disk);
+    rig.wait(Span::secs(20));
+    assert_eq!(set_aside(&rig), [2]);
+    rig.partition(false);
+    rig.wait(Span::secs(30));
+    assert_is_whole(&mut rig, 100);
+}

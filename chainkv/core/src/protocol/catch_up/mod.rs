@@ -14,7 +14,8 @@ pub(super) use sender::Sender;
 use super::health::Health;
 use super::timeouts::{CAUGHT_UP_FOR, REPEAT_WAIT_MAX, SOURCE_TIMEOUT, TICK};
 use crate::constants::CHUNKS_MAX;
-use crate::io::{Io, info};
+use crate::engine::StorageError;
+use crate::io::{Io, info, warning};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::Store;
 use crate::{CheckEvent, Entry, Message, Position};
@@ -105,6 +106,14 @@ impl CatchUp {
     pub(super) fn stop(&mut self) {
         (self.source, self.wants_more, self.caught_up_at) = (None, false, None);
         self.rate.end_period();
+    }
+
+    /// What was received of a snapshot has been damaged since. This node's own data is not to blame.
+    pub(super) fn begin_again(&mut self, io: &mut Io<'_>, damage: &StorageError) {
+        warning!(io.host, "discarding the copy of a snapshot, because of {damage}");
+        self.stop();
+        self.snapshot.pause();
+        self.snapshot.discard(io);
     }
 
     fn is_copying_snapshot(&self) -> bool {

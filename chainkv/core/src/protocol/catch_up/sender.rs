@@ -55,7 +55,7 @@ impl Sender {
     pub(in crate::protocol) fn on_fetch(
         &mut self,
         io: &mut Io<'_>,
-        store: &Store,
+        store: &mut Store,
         from: NodeId,
         (last, matched): (Position, u64),
         extra_bytes: u64,
@@ -78,6 +78,16 @@ impl Sender {
                 from,
                 Message::Fetched { after, entries: Vec::new(), last_position, committed },
             );
+        }
+        // Whatever the files have lost is still in memory, as entries or as the state that they made.
+        let is_lost = after.index < log.unsound_to;
+        if is_lost && after.index < store.checkpoint().index {
+            return io.send(from, Message::SnapshotOffer { snapshot: store.checkpoint() });
+        } else if is_lost && after.index < store.applied().index {
+            return store.begin_checkpoint(io.host);
+        } else if is_lost {
+            let entries = log.durable_in_memory(after.index, store.config.settings.chunk_bytes);
+            return io.send(from, Message::Fetched { after, entries, last_position, committed });
         }
         if !self.begin_reading(io, from) {
             return;

@@ -410,6 +410,12 @@ impl Health {
         (self.slow, self.score) = (Some(Slowness::Stopping), self.probation);
     }
 
+    /// Has it left out for a while, because its data is damaged.
+    pub(super) fn doubt_own_disk(&mut self) {
+        self.slow.get_or_insert(Slowness::Disk);
+        self.score = self.probation;
+    }
+
     /// Why no chain should have this node.
     pub(super) fn slow(&self) -> Option<Slowness> {
         self.slow
