@@ -56,6 +56,7 @@ impl Protocol {
     }
 
     pub(crate) fn mend(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
+        self.store.cover_unsound_log(io.host);
         let before = core::mem::take(&mut self.mending);
         let Some(what) = &self.store.damage else { return Ok(()) };
         let (me, now) = (self.me.node, self.health.ticked_at());

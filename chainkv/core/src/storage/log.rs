@@ -32,6 +32,8 @@ pub(crate) struct Log {
     pub(crate) unread: Option<Vec<u64>>,
     /// The entries up to this index may be in a damaged file that cannot be trimmed yet.
     pub(crate) unsound_to: u64,
+    /// Whether the next batch must begin a file, because the last may be damaged.
+    is_segment_closed: bool,
 }
 
 /// What replaying the batches gives.
@@ -143,6 +145,7 @@ impl Log {
             awaits_snapshot: false,
             unread: None,
             unsound_to: 0,
+            is_segment_closed: false,
         })
     }
 
@@ -324,6 +327,11 @@ impl Log {
         self.segments.base_without(segment)
     }
 
+    /// Goes on in a new file at once, so that the promise is in a sound one too.
+    pub(super) fn close_segment(&mut self) {
+        (self.is_segment_closed, self.dirty) = (true, true);
+    }
+
     pub(crate) fn promise(&mut self, epoch: Epoch) {
         assert!(epoch > self.contents.promised, "a promise only rises");
         self.contents.promised = epoch;
@@ -373,11 +381,14 @@ impl Log {
     }
 
     /// Starts to make every change durable, unless a sync is under way.
-    pub(super) fn flush(&mut self, host: &mut dyn Host, segment_bytes: u64) {
+    pub(super) fn flush(&mut self, host: &mut dyn Host, mut segment_bytes: u64) {
         if self.is_syncing() || self.is_settled() {
             return;
         }
         let after = self.last_position();
+        if core::mem::take(&mut self.is_segment_closed) {
+            (self.unsound_to, segment_bytes) = (after.index, 1);
+        }
         let contents = &mut self.contents;
         let waiting = (contents.last.index - after.index) as usize;
         let unapplied = contents.unapplied.make_contiguous();

@@ -33,6 +33,7 @@ mod summary;
 mod superseded;
 mod table;
 mod trial;
+mod unsound_log;
 mod values;
 mod version;
 

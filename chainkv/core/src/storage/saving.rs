@@ -1,11 +1,11 @@
 //! Beginning checkpoints, taking them and merges into use, and trimming the log that they cover.
 
 use super::Store;
-use super::segments::{ReadError, Segment};
+use super::segments::Segment;
 use super::summary::Owner;
 use crate::CheckEvent;
 use crate::engine::{Engine, Merged, StorageError, View};
-use crate::io::{info, warning};
+use crate::io::info;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -110,31 +110,6 @@ impl Store {
         remove_trimmed(host, trimmed);
     }
 
-    /// What came of reading the log, or `None` if that part is trimmed by now. Damage to a file that
-    /// the checkpoint covers costs only the log up to there.
-    pub(crate) fn log_read<T>(
-        &mut self,
-        host: &mut dyn Host,
-        read: Result<T, ReadError>,
-    ) -> Result<Option<T>, StorageError> {
-        let (segment, error) = match read {
-            Ok(value) => return Ok(Some(value)),
-            Err(ReadError::Storage(error)) => return Err(error),
-            Err(ReadError::Unsound(segment, error)) => (segment, error),
-        };
-        let Some(base) = self.log.base_without(segment).filter(|&it| it <= self.checkpoint.index)
-        else {
-            self.log.unsound_to = self.log.durable_index();
-            return Err(error);
-        };
-        let trimmed = self.log.trim(base, 0);
-        if !trimmed.is_empty() {
-            warning!(host, "removing checkpointed log, because of {error}");
-        }
-        remove_trimmed(host, trimmed);
-        Ok(None)
-    }
-
     pub(crate) fn merged(
         &mut self,
         host: &mut dyn Host,
@@ -156,7 +131,7 @@ impl Store {
     }
 }
 
-fn remove_trimmed(host: &mut dyn Host, trimmed: Vec<Segment>) {
+pub(super) fn remove_trimmed(host: &mut dyn Host, trimmed: Vec<Segment>) {
     if !trimmed.is_empty() {
         sometimes!(host, "log.trimmed");
         emit!(host, CheckEvent::LogTrimmed);

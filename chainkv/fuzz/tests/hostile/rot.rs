@@ -221,6 +221,17 @@ fn a_chain_forms_though_the_best_log_rots_after_a_restart_of_all() {
 }
 
 #[test]
+fn five_nodes_that_have_found_rot_in_their_newest_log_come_back_whole() {
+    let mut rig = Rig::serving(small(1_000));
+    write(&mut rig, 0..110);
+    rig.disks().iter().for_each(|disk| flip(disk, names(disk, "log.").last().unwrap(), 100));
+    rig.wait(Span::secs(5));
+    let mut rig = Rig::boot(rig.disks().map(|disk| Memory::of(disk.files())), small(0)).unwrap();
+    rig.wait(Span::secs(10));
+    assert_is_whole(&mut rig, 110);
+}
+
+#[test]
 fn a_rebuild_ends_though_all_peers_lack_the_same_checkpointed_log() {
     for harm in HARMS {
         let mut rig = Rig::serving(small(0));
