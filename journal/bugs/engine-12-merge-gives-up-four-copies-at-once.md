@@ -12,6 +12,6 @@
 
 **Cost.** Until its turn, such a node frees no space and its reads consult ever more tables. With rot on all five that lasts until a backup is restored.
 
-**Left.** Damage that applying an entry meets, or the sweep of transfer IDs in a checkpoint, still ends the process at once.
+**Later.** This fix caused disks-2 and disks-3, and left disks-4, whose entry has the rule that replaced it.
 
 **Tests.** `five_nodes_whose_merges_meet_rot_keep_their_data_and_take_writes`, in `chainkv/fuzz/tests/hostile/rot.rs`.

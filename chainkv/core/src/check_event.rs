@@ -17,6 +17,8 @@ pub enum CheckEvent {
     Stopping,
     /// It found its disk damaged.
     DamageFound,
+    /// It has asked to be left out of the chain, since it cannot set damaged data aside before.
+    LeavesToMend,
     /// It is about to set its data aside, to follow another lineage.
     Superseded,
     /// It is about to delete its data, to make room for a snapshot.

@@ -52,8 +52,11 @@ pub fn read_written(
     offset: u64,
     bytes: &mut [u8],
 ) -> Result<(), StorageError> {
-    // One failure may be a passing one.
-    file.read(offset, bytes).or_else(|_| file.read(offset, bytes)).map_err(|error| match error {
+    /// A few failures in a row may still be passing ones, which are not worth a rebuild.
+    const TRIES: usize = 8;
+    let first = file.read(offset, bytes);
+    let read = (1..TRIES).fold(first, |read, _| read.or_else(|_| file.read(offset, bytes)));
+    read.map_err(|error| match error {
         DiskError::PastEnd => StorageError::Damaged(format!("`{name}` is cut short")),
         error => StorageError::Unreadable(format!("`{name}` cannot be read ({error})")),
     })

@@ -8,11 +8,11 @@
 //! that as soon as three others are ready. Otherwise the nodes take turns, while all five serve.
 
 use super::Protocol;
-use crate::NODES;
 use crate::chain::MAJORITY;
 use crate::engine::StorageError;
 use crate::io::{Io, warning};
-use reprise_host::sometimes;
+use crate::{CheckEvent, NODES};
+use reprise_host::{emit, sometimes};
 
 /// For this long a node tells of its damage before it takes its turn, so that two do not go together.
 const TICKS_OF_NOTICE: u64 = 8;
@@ -79,6 +79,9 @@ impl Protocol {
             || (self.mending.unmerged_ticks > UNMERGED_TICKS_MAX && has_source);
         let is_hindered = before.has_failed_read || self.store.cannot_apply() || self.lacks_room();
         if (is_due || is_hindered) && self.health.can_do_without(me, now) {
+            if self.health.slow().is_none() {
+                emit!(io.host, CheckEvent::LeavesToMend);
+            }
             self.health.doubt_own_disk();
             self.heartbeat(io);
         }

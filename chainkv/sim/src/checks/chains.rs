@@ -288,6 +288,9 @@ impl Chains {
                 machine.stop = Some(Stop { began: world.now(), ended: None });
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
+            CheckEvent::LeavesToMend => {
+                (machine.stopping, self.boot_or_exit_at) = (machine.running, world.now());
+            }
             CheckEvent::DamageFound => machine.found_damage = true,
             CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
             CheckEvent::Superseded => self.superseded(node),

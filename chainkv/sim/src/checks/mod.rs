@@ -352,6 +352,7 @@ impl Checks {
         self.check_process(world, node, event)?;
         let context = &Context { world, record, chains: &self.chains };
         match *event {
+            CheckEvent::LeavesToMend => membership::check_damage_is_real(&self.chains, node),
             CheckEvent::DamageFound => {
                 // Its files will be set aside, and their names used again.
                 self.rebuilds.forget(node);

@@ -57,6 +57,7 @@ impl InjectedBug for Rots {
                 MENDED.fetch_add(usize::from(self.heartbeats == 0), Relaxed);
                 return None;
             }
+            CheckEvent::LeavesToMend => return None,
             _ => {}
         }
         Some(event)
