@@ -12,6 +12,8 @@
 
 **What went wrong.** The chain now changes before the process exits, and not after. `efficiency` took that for a change with no reason, in 300 of 300 runs with repeated rot. So the node tells the checks that it leaves, and they verify that its disk was really corrupted.
 
+**Side effect.** The plan `emptied-node-displaces-a-member` now passes, since the node has left before it empties its disk, and is among the regressions. Such runs failed 16 times in 300 before, and 0 in 1,800 now. The rule for ties that it blamed is unchanged.
+
 **Cost.** A read that meets rot waits for a chain change. In a chain of three it fails until a fourth node has joined, and a write that needs the rotten key holds up all writes.
 
 **Left.** With rot in all five copies, `DBSIZE` gets no answer. Tables differ between nodes, so mending that needs repair by key range.

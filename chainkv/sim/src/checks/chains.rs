@@ -69,6 +69,8 @@ struct Machine {
     /// Whether the process has found damage, and none was injected since. If it goes on to boot,
     /// it has set those files aside.
     found_damage: bool,
+    /// The last process that asked to be left out, because of damage.
+    mending: Option<BootId>,
 }
 
 impl Chains {
@@ -208,7 +210,8 @@ impl Chains {
 
     /// Whether the process runs, and has not been asked to stop.
     pub fn is_staying(&self, member: Member) -> bool {
-        self.is_running(member) && self.machines[member.node.index()].stopping != Some(member.boot)
+        let machine = &self.machines[member.node.index()];
+        self.is_running(member) && ![machine.stopping, machine.mending].contains(&Some(member.boot))
     }
 
     /// Whether a chain without the process that is stopping has been current at some time from `since` on.
@@ -289,7 +292,7 @@ impl Chains {
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::LeavesToMend => {
-                (machine.stopping, self.boot_or_exit_at) = (machine.running, world.now());
+                (machine.mending, self.boot_or_exit_at) = (machine.running, world.now());
             }
             CheckEvent::DamageFound => machine.found_damage = true,
             CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),

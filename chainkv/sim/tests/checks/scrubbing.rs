@@ -92,3 +92,17 @@ fn without_a_scrub_nobody_notices() {
 fn no_node_gives_its_data_up_if_all_are_damaged() {
     assert_eq!(rot(&[0, 1, 2, 3, 4], "state", 1_000), (0, 5));
 }
+
+#[test]
+fn two_nodes_that_rot_again_and_again_cost_the_chain_no_sound_member() {
+    let fault = |round: u64| {
+        let at = format!("{}s", 20 + 40 * round);
+        json!({ "at": at, "lasts": "0s", "target": { "nodes": [1, 3] }, "do": "misdirected_write" })
+    };
+    let mut plan = written_once((0..10).map(fault).collect());
+    (plan.calm_at, plan.workload.rate) = (reprise::Span::secs(430), 10);
+    plan.settings.extend([("scrub_ms".into(), 20_000), ("segment_bytes".into(), 1 << 20)]);
+    let outcome = run::<chainkv_sim::ChainKv>(&plan);
+    assert_eq!(outcome.violation, None);
+    assert!(outcome.stats["exits"] >= 10, "{:?}", outcome.stats);
+}
