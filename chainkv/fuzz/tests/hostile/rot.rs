@@ -359,3 +359,16 @@ fn damaged_files_that_fill_a_disk_go_once_a_chain_serves_and_no_sooner() {
     rig.wait(Span::secs(30));
     assert_is_whole(&mut rig, 100);
 }
+
+/// Every key is sound on four nodes, but no node can lend a whole copy.
+#[test]
+#[should_panic(expected = "no node was mended")]
+fn known_issue_rot_in_different_places_on_all_five_is_not_mended() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(0) });
+    rig.supervise(Span::ZERO);
+    write(&mut rig, 0..150);
+    for (node, disk) in rig.disks().iter().enumerate() {
+        flip(disk, &names(disk, "table.")[1], 10_000 * (node + 1));
+    }
+    assert!(insist(&mut rig, "DBSIZE\n").is_some(), "no node was mended");
+}
