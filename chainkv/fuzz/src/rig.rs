@@ -92,6 +92,20 @@ impl Rig {
         Ok(Rig { replicas: (0..NODES).map(boot).collect::<Result<_, _>>()?, world })
     }
 
+    /// From now on, starts each process that exits again after this long.
+    pub fn supervise(&mut self, restart_after: Span) {
+        self.world.restart_after = Some(restart_after);
+    }
+
+    /// Replaces a node's process with one on this disk.
+    pub fn restart(&mut self, node: usize, disk: Arc<Memory>) {
+        let world = &mut self.world;
+        (world.node, world.disks[node], world.restarts_at[node]) = (node, disk, None);
+        world.end_process();
+        let config = config(node, world.settings);
+        self.replicas[node] = Replica::boot(world, config).expect("it boots");
+    }
+
     /// How often handlers, and not jobs, have read a disk since this was last asked.
     pub fn take_handler_reads(&mut self) -> u64 {
         READS.take()
@@ -236,20 +250,6 @@ impl Rig {
     /// Has other clients' unread replies use up half of the room for output, or no longer.
     pub fn crowd_output(&mut self, is_crowded: bool) {
         self.world.is_short_of_unsent_room = is_crowded;
-    }
-
-    /// From now on, starts each process that exits again after this long.
-    pub fn supervise(&mut self, restart_after: Span) {
-        self.world.restart_after = Some(restart_after);
-    }
-
-    /// Replaces a node's process with one on this disk.
-    pub fn restart(&mut self, node: usize, disk: Arc<Memory>) {
-        let world = &mut self.world;
-        (world.node, world.disks[node], world.restarts_at[node]) = (node, disk, None);
-        world.end_process();
-        let config = config(node, world.settings);
-        self.replicas[node] = Replica::boot(world, config).expect("it boots");
     }
 
     /// Lets time pass.
