@@ -77,11 +77,13 @@ impl Kernel {
         if flags & O_TMPFILE == O_TMPFILE {
             return Err(Stop::Refused(EOPNOTSUPP));
         }
+        if is_exclusive && self.link_at(&self.place(&path)).is_some() {
+            return fail(EEXIST);
+        }
         if let Some(descriptor) = self.descriptor_at(&path) {
             return match &self.io.objects[self.object_of(descriptor)?].kind {
                 Kind::Directory(_) => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
                 _ if flags & O_DIRECTORY != 0 => fail(ENOTDIR),
-                _ if is_exclusive => fail(EEXIST),
                 Kind::File(it) => {
                     let file = OpenFile { offset: 0, ..it.clone() };
                     if flags & O_TRUNC != 0 {
