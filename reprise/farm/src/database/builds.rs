@@ -4,6 +4,7 @@ use crate::api::ChunkHash;
 use crate::api::chunk::{BUILD_BYTES_MAX, BUILD_CHUNKS_MAX, CHUNKS_AT_ONCE};
 use crate::database::chunks::{self, Stored};
 use crate::database::sql::{Sql, values};
+use crate::database::store_place::Place;
 use crate::database::transaction::Transaction;
 use crate::database::{Database, Error, quota};
 use reprise_driver::runner::BuildId;
@@ -29,6 +30,7 @@ impl Database {
         if !lacking.is_empty() {
             return Ok(lacking);
         }
+        let place = self.place()?;
         let (mut whole, mut parts) = (blake3::Hasher::new(), Vec::new());
         for hashes in hashes.chunks(CHUNKS_AT_ONCE) {
             for (&hash, chunk) in hashes.iter().zip(self.read_chunks(hashes)?) {
@@ -46,7 +48,7 @@ impl Database {
         }
         match BuildId::of_hash(whole.finalize()) {
             _ if !lacking.is_empty() => {}
-            actual if actual == *id => self.add_build(owner, id, &parts)?,
+            actual if actual == *id => self.add_build(owner, id, &parts, place.as_ref())?,
             actual => {
                 return Err(Error::Invalid(format!(
                     "build {id}: its contents are those of build {actual}"
@@ -63,7 +65,13 @@ impl Database {
         self.offer_build(owner, id, &hashes).map(|lacking| assert_eq!(lacking, []))
     }
 
-    fn add_build(&self, owner: &str, id: &BuildId, parts: &[Stored]) -> Result<(), Error> {
+    fn add_build(
+        &self,
+        owner: &str,
+        id: &BuildId,
+        parts: &[Stored],
+        place: Option<&Place>,
+    ) -> Result<(), Error> {
         let ask = |sql: &mut Sql| {
             // One user's builds are added one at a time, or together they could pass the quota.
             let lock =
@@ -80,7 +88,7 @@ impl Database {
             let query = "SELECT chunk FROM parts WHERE object = $1 ORDER BY number";
             let had: Vec<i64> = tx.sql.rows(query, values![id.as_str()])?;
             if !had.iter().eq(parts.iter().map(|it| &it.id)) {
-                set_parts(tx, id.as_str(), parts)?;
+                set_parts(tx, id.as_str(), parts, place)?;
             }
             match is_known.one()? {
                 true => Ok(()),
@@ -128,6 +136,7 @@ impl Database {
         if packed.is_empty() {
             return Ok(());
         }
+        let place = self.place()?;
         let parts = self.cut_and_put(unpacked(&packed[..]))?;
         for parts in parts.chunks(CHUNKS_AT_ONCE) {
             let hashes = Vec::from_iter(parts.iter().map(|it| it.hash));
@@ -139,14 +148,23 @@ impl Database {
         }
         self.transaction(|tx| {
             let query = "SELECT count(*) FROM uncut_builds WHERE build = $1";
-            if tx.sql.one(query, values![id])? { set_parts(tx, id, &parts) } else { Ok(()) }
+            if tx.sql.one(query, values![id])? {
+                set_parts(tx, id, &parts, place.as_ref())
+            } else {
+                Ok(())
+            }
         })
     }
 }
 
-fn set_parts(tx: &mut Transaction<'_>, id: &str, parts: &[Stored]) -> Result<(), Error> {
+fn set_parts(
+    tx: &mut Transaction<'_>,
+    id: &str,
+    parts: &[Stored],
+    place: Option<&Place>,
+) -> Result<(), Error> {
     tx.sql.change("DELETE FROM uncut_builds WHERE build = $1", values![id]);
-    chunks::link(tx, id, parts)
+    chunks::link(tx, id, parts, place)
 }
 
 fn unpacked(packed: impl Read) -> impl Read {

@@ -7,6 +7,7 @@
 use crate::api::ChunkHash;
 use crate::api::chunk::{self, CHUNKS_AT_ONCE};
 use crate::database::sql::{Sql, values};
+use crate::database::store_place::Place;
 use crate::database::transaction::Transaction;
 use crate::database::{Database, Error};
 use crate::side_by_side::side_by_side;
@@ -137,7 +138,7 @@ impl Database {
         let store = self.store()?;
         let chunks = side_by_side(hashes, |hash| {
             for &row in found.get(hash).into_iter().flatten() {
-                let packed = match (data.get(&row.id), store) {
+                let packed = match (data.get(&row.id), &store) {
                     (None, Some(store)) => store.get(&row.name())?,
                     (data, _) => data.cloned(),
                 };
@@ -206,7 +207,8 @@ impl Database {
     /// needs. It does a second's work at most, or so. Every coordinator calls it now and then.
     pub fn tend_chunks(&self) -> Result<(), Error> {
         self.cut_old_builds()?;
-        let store = self.store()?;
+        let (place, store) = (self.place()?, self.store()?);
+        let store = store.as_deref();
         let query = "SELECT id, hash, bytes, 0, data FROM chunks
                      WHERE length(data) > 0 AND expires >= 0 LIMIT 32";
         if let Some(store) = store
@@ -220,6 +222,7 @@ impl Database {
             store.check()?;
             let empty = "UPDATE chunks SET data = $2 WHERE id = ANY($1)";
             self.transaction(|tx| {
+                Place::hold(tx.sql, place.as_ref())?;
                 tx.sql.change(empty, values![moved, Vec::<u8>::new()]);
                 Ok(())
             })?;
@@ -262,8 +265,15 @@ fn condemn(tx: &mut Transaction<'_>) -> Result<Vec<(Stored, i64)>, Error> {
 }
 
 /// Makes these chunks an object's parts, in place of any that it had. One that loses its last other
-/// object meanwhile is kept for longer than this transaction can take.
-pub(super) fn link(tx: &mut Transaction<'_>, object: &str, parts: &[Stored]) -> Result<(), Error> {
+/// object meanwhile is kept for longer than this transaction can take. `place` is where the store was
+/// before they were written or read back.
+pub(super) fn link(
+    tx: &mut Transaction<'_>,
+    object: &str,
+    parts: &[Stored],
+    place: Option<&Place>,
+) -> Result<(), Error> {
+    Place::hold(tx.sql, place)?;
     unlink(tx.sql, object, tx.now);
     let ids = Vec::from_iter(BTreeSet::from_iter(parts.iter().map(|it| it.id)));
     let keep = "UPDATE chunks SET expires = 0, owner = '' WHERE id = ANY($1) AND expires > 0";

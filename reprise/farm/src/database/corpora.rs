@@ -257,6 +257,7 @@ impl Corpora {
     ) -> Result<(), Error> {
         let entries: Vec<&Entry> = entries.iter().map(|entry| &**entry).collect();
         let json = serde_json::to_vec(&(shares, entries)).expect("a corpus is plain data");
+        let place = self.db.place()?;
         let parts = self.db.cut_and_put(&json[..])?;
         self.db.transaction(|tx| {
             tx.sql.change(
@@ -264,7 +265,7 @@ impl Corpora {
                  SET version = excluded.version, saved = excluded.saved, contents = excluded.contents",
                 values![name, version, Vec::<u8>::new()],
             );
-            chunks::link(tx, &object(name), &parts)
+            chunks::link(tx, &object(name), &parts, place.as_ref())
         })?;
         if let Some(store) = self.db.store()? {
             let list = Vec::from_iter(parts.iter().map(|it| (it.hash, it.name())));

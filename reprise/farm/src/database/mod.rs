@@ -25,6 +25,7 @@ mod stamps;
 mod state;
 mod store;
 mod store_copy;
+mod store_place;
 mod tokens;
 mod tracking;
 mod transaction;
@@ -39,7 +40,7 @@ pub use transaction::TransactionStats;
 
 use sql::{Json, Pool, values};
 use state::Farm;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it, and extend
@@ -50,7 +51,7 @@ const LAYOUT: i64 = 10;
 #[derive(Clone)]
 pub struct Database {
     pool: Arc<Pool>,
-    store: Arc<OnceLock<store::Store>>,
+    store: Arc<Mutex<store_place::Access>>,
     network: crate::api::Network,
     settings: Settings,
     transaction_stats: Arc<Mutex<TransactionStats>>,

@@ -56,7 +56,8 @@ CREATE TABLE parts (
 ) /* clustered */;
 CREATE INDEX parts_by_chunk ON parts (chunk);
 
--- One row, once the farm has a store for its chunks. `folder` is the farm's own within that.
+-- A row for each place where the farm has kept its chunks, the present one last. `folder` is the
+-- farm's own within that.
 CREATE TABLE store (
     id       BIGINT PRIMARY KEY,
     folder   TEXT NOT NULL,

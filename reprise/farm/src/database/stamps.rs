@@ -19,18 +19,13 @@ const REMEMBERED: i64 = 24 * 3_600_000;
 /// The farm's time, and a random number.
 type Stamp = (i64, i64);
 
-pub(super) fn name((at, nonce): Stamp) -> String {
+fn name((at, nonce): Stamp) -> String {
     format!("{FOLDER}/{at}-{nonce}")
 }
 
 fn parse(file: &str) -> Option<Stamp> {
     let (at, nonce) = file.split_once('-')?;
     at.parse().ok().zip(nonce.parse().ok())
-}
-
-/// The last time at which any database is known to have used a store.
-pub(super) fn last_use(store: &Store) -> Result<Option<i64>, Error> {
-    Ok(store.list(FOLDER)?.iter().filter_map(|it| parse(it)).map(|(at, _)| at).max())
 }
 
 impl Database {

@@ -4,8 +4,8 @@
 //! where the mark is missing, so a folder that is not shared or not mounted can lose no build.
 
 use crate::api::{Network, UNLESS_ENCRYPTED, cryptography};
-use crate::database::sql::values;
-use crate::database::{Database, Error};
+use crate::database::Error;
+use crate::database::store_place::Place;
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as Key};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -15,7 +15,6 @@ use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 
-const MARK: &str = "mark";
 /// Clients try again, and elsewhere too.
 const TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -27,78 +26,19 @@ pub(super) struct Store {
     objects: Arc<dyn ObjectStore>,
     /// Of the farm's own folder, for messages.
     pub path: String,
+    mark: String,
     /// The farm's count of campaigns, and the minute, when this coordinator last left a stamp.
     pub stamped: Mutex<(u32, i64)>,
 }
 
-impl Database {
-    /// Keeps chunks in this folder, or under this `s3://` URL, from now on. If the farm has had a
-    /// store, this must be that one or a copy of it.
-    pub fn use_store(&self, location: &str) -> Result<(), Error> {
-        let location = &match location.contains("://") {
-            true => location.trim_end_matches('/').into(),
-            false => {
-                std::path::absolute(location).map_err(unusable(location))?.display().to_string()
-            }
-        };
-        if self.recorded_store()?.is_none() {
-            if !location.contains("://") {
-                std::fs::create_dir_all(location).map_err(unusable(location))?;
-            }
-            let folder = format!("farm-{:016x}", fastrand::u64(..));
-            Store::open(location, &folder, self.network)?.put(MARK, Vec::new())?;
-            self.transaction(|tx| {
-                let insert = "INSERT INTO store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
-                tx.sql.change(insert, values![&*folder, &**location]);
-                Ok(())
-            })?;
-        }
-        let (folder, known) = self.recorded_store()?.expect("it has been recorded");
-        if known != *location {
-            let copy = Store::open(location, &folder, self.network)?;
-            if !copy.has_mark()? {
-                return Err(Error::Setup(format!(
-                    "its builds are in {known}, and {location} is another store; copy the folder \
-                     {folder} there first"
-                )));
-            }
-            let original = Store::open(&known, &folder, self.network).ok();
-            self.check_copy(&copy, original.filter(|it| it.check().is_ok()).as_ref(), &known)?;
-            self.transaction(|tx| {
-                tx.sql.change("UPDATE store SET location = $1", values![&**location]);
-                Ok(())
-            })?;
-        }
-        // Results are recorded without it, so only bad settings keep a coordinator from starting.
-        match Store::open(location, &folder, self.network) {
-            Ok(store) => drop(self.store.set(store)),
-            Err(Error::Unavailable(why)) => tracing::warn!(why, "starting without the store"),
-            Err(error) => return Err(error),
-        }
-        Ok(())
-    }
-
-    /// The farm's store, if it has one. Another coordinator may have given it one just now.
-    pub(super) fn store(&self) -> Result<Option<&Store>, Error> {
-        if self.store.get().is_none()
-            && let Some((folder, location)) = self.recorded_store()?
-        {
-            let _ = self.store.set(Store::open(&location, &folder, self.network)?);
-        }
-        Ok(self.store.get())
-    }
-
-    fn recorded_store(&self) -> Result<Option<(String, String)>, Error> {
-        self.pool.ask(|sql| sql.maybe("SELECT folder, location FROM store", values![]))
-    }
-}
-
-fn unusable<E: std::fmt::Display>(location: &str) -> impl Fn(E) -> Error {
+pub(super) fn unusable<E: std::fmt::Display>(location: &str) -> impl Fn(E) -> Error {
     move |error| Error::Setup(format!("its store {location} is no good: {error}"))
 }
 
 impl Store {
-    fn open(location: &str, folder: &str, network: Network) -> Result<Store, Error> {
+    /// Opens what should be `place`, or a copy of it.
+    pub fn open(location: &str, place: &Place, network: Network) -> Result<Store, Error> {
+        let (folder, mark) = (&*place.folder, place.mark());
         let objects: Arc<dyn ObjectStore> = match location.split_once("://") {
             Some(("s3", path)) => {
                 let (bucket, path) = path.split_once('/').unwrap_or((path, ""));
@@ -113,15 +53,15 @@ impl Store {
                 Arc::new(PrefixStore::new(disk.with_fsync(true), folder))
             }
         };
-        Ok(Store { objects, path: format!("{location}/{folder}"), stamped: Mutex::default() })
+        Ok(Store { objects, path: format!("{location}/{folder}"), mark, stamped: Mutex::default() })
     }
 
     /// Whether it is the farm's store, and not an empty place where that should be.
     pub fn check(&self) -> Result<(), Error> {
-        let path = &self.path;
+        let Store { path, mark, .. } = self;
         self.has_mark()?.then_some(()).ok_or_else(|| {
             Error::Unavailable(format!(
-                "its store lacks {path}/{MARK}; mount or restore the store or, if it is lost for \
+                "its store lacks {path}/{mark}; mount or restore the store or, if it is lost for \
                  good, make an empty file of that name"
             ))
         })
@@ -155,8 +95,8 @@ impl Store {
         self.check().map(|()| found)
     }
 
-    fn has_mark(&self) -> Result<bool, Error> {
-        Ok(self.size(MARK)?.is_some())
+    pub fn has_mark(&self) -> Result<bool, Error> {
+        Ok(self.size(&self.mark)?.is_some())
     }
 
     /// `None` if there is no such object.

@@ -1,7 +1,7 @@
 //! A database that is full, down or without its standby acknowledges nothing that it could lose.
 
 use crate::farm::*;
-use reprise_farm::api::FarmId;
+use reprise_farm::api::{FarmId, NewToken, Role};
 use reprise_farm::database::{Database, Error, Settings};
 use reprise_farm::fixtures::{FakeWorker, Postgres, TestDatabase, fake};
 use std::io::Cursor;
@@ -208,4 +208,80 @@ fn an_old_primary_that_returns_is_not_used() {
     for _ in 0..3 {
         assert!(matches!(db.campaigns(), Err(Error::Unavailable(_))));
     }
+}
+
+/// A primary with a role `plain`, which sees nothing of replication, and its standby.
+fn pair() -> (Postgres, Postgres) {
+    let mut primary = Postgres::start();
+    primary.sql("ALTER SYSTEM SET wal_level = logical");
+    primary.restart();
+    primary.sql("CREATE ROLE plain LOGIN; CREATE SCHEMA AUTHORIZATION plain");
+    let standby = primary.standby();
+    primary.wait_for_standbys();
+    (primary, standby)
+}
+
+fn open_as_each_role(servers: &[&Postgres]) -> [Database; 2] {
+    ["?user=plain", ""].map(|role| Database::open(&(Postgres::url_of(servers) + role)).unwrap())
+}
+
+fn takes_a_write(db: &Database) -> bool {
+    match db.create_token(&NewToken::new("ann", Role::User)) {
+        Err(Error::Unavailable(_)) => false,
+        made => made.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_standby_that_takes_no_connections_is_enough_beside_an_idle_slot_and_an_archiver() {
+    let (primary, mut standby) = pair();
+    primary.sql("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (\"WalReceiver\")'");
+    primary.sql("SELECT pg_reload_conf()");
+    primary.sql("SELECT pg_create_logical_replication_slot('reports', 'pgoutput')");
+    standby.restart_without_connections();
+    let _archiver = primary.archiver("wal");
+    primary.until("SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'", "2");
+    assert!(open_as_each_role(&[&primary, &standby]).iter().all(takes_a_write));
+}
+
+#[test]
+fn two_addresses_of_one_primary_need_no_standby_in_the_url() {
+    let (primary, _standby) = pair();
+    assert!(open_as_each_role(&[&primary, &primary]).iter().all(takes_a_write));
+}
+
+#[test]
+fn a_commit_that_only_an_archiver_has_confirmed_is_not_acknowledged_whatever_its_name() {
+    let (primary, mut standby) = pair();
+    let _archiver = primary.archiver("barman_receive_wal");
+    primary.until("SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'", "2");
+    let farms = open_as_each_role(&[&primary, &standby]);
+    standby.crash();
+    assert!(!farms.iter().any(takes_a_write));
+    standby.restart();
+    let end = primary.sql("SELECT pg_current_wal_flush_lsn()");
+    standby.until(&format!("SELECT pg_last_wal_receive_lsn() >= '{end}'"), "t");
+    assert!(farms.iter().all(takes_a_write));
+}
+
+#[test]
+fn a_running_coordinator_leaves_a_primary_that_goes_on_after_a_promotion() {
+    let old = Postgres::start();
+    let new = old.standby();
+    old.wait_for_standbys();
+    let follower = old.standby();
+    let url = Postgres::url_of(&[&old, &new, &follower]);
+    let [writer, reader] = [(); 2].map(|()| Database::open(&url).unwrap());
+    let end = old.sql("SELECT pg_current_wal_flush_lsn()");
+    new.until(&format!("SELECT pg_last_wal_receive_lsn() >= '{end}'"), "t");
+    new.sql("SELECT pg_promote()");
+
+    let acknowledged = (0..3).filter(|_| takes_a_write(&writer)).count();
+    assert_eq!(new.sql("SELECT count(*) FROM tokens"), acknowledged.to_string());
+    assert!(acknowledged >= 2);
+    new.sql("UPDATE tokens SET name = 'bob'");
+    assert!((0..300).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        reader.tokens().is_ok_and(|all| all.iter().any(|it| it.name == "bob"))
+    }));
 }

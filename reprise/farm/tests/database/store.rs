@@ -17,6 +17,8 @@ on_both_databases!(
     nothing_is_written_or_called_lost_while_the_store_is_away,
     every_coordinator_uses_the_farm_s_store_or_a_copy_and_no_other,
     a_chunk_that_is_deleted_during_an_upload_is_asked_for_again,
+    a_move_retires_the_former_place_for_every_coordinator,
+    a_copy_needs_the_chunks_that_a_finding_shared_with_a_collected_build,
 );
 
 const HOUR: Duration = Duration::from_secs(3601);
@@ -316,10 +318,7 @@ fn a_lost_build_shows_in_the_audit_of_a_campaign_that_still_runs() {
 #[test]
 fn an_outdated_or_partial_copy_of_the_store_is_refused() {
     let ((farm, store), copy) = (with_store(TestDatabase::sqlite()), TempDir::new().unwrap());
-    let make_copy = || {
-        let mut cp = std::process::Command::new("cp");
-        assert!(cp.arg("-rT").args([store.path(), copy.path()]).status().unwrap().success());
-    };
+    let make_copy = || copy_into(&store, &copy);
     let use_copy =
         || Database::open(&farm.database.location())?.use_store(copy.path().to_str().unwrap());
     upload(&farm.db, &["lost"]);
@@ -340,4 +339,89 @@ fn an_outdated_or_partial_copy_of_the_store_is_refused() {
     // What the store itself has lost does not keep it from moving.
     make_copy();
     use_copy().unwrap();
+}
+
+fn copy_into(from: &TempDir, to: &TempDir) {
+    let mut cp = std::process::Command::new("cp");
+    assert!(cp.arg("-rT").args([from.path(), to.path()]).status().unwrap().success());
+}
+
+fn copy_of(store: &TempDir) -> TempDir {
+    let copy = TempDir::new().unwrap();
+    copy_into(store, &copy);
+    copy
+}
+
+fn start_on(database: &TestDatabase, store: &Path) -> Result<Database, Error> {
+    let db = Database::open(&database.location())?;
+    db.use_store(store.to_str().unwrap()).map(|()| db)
+}
+
+fn a_move_retires_the_former_place_for_every_coordinator(database: TestDatabase) {
+    let (farm, old) = with_store(database);
+    let running = start_on(&farm.database, old.path()).unwrap();
+    let new = copy_of(&old);
+    let moved = start_on(&farm.database, new.path()).unwrap();
+    assert!(matches!(start_on(&farm.database, old.path()), Err(Error::Setup(_))));
+    let late = upload(&running, &["late"]);
+    assert_eq!(executable_of(&moved, &late), b"late");
+
+    copy_into(&new, &old);
+    let back = start_on(&farm.database, old.path()).unwrap();
+    assert_eq!(executable_of(&back, &upload(&moved, &["later"])), b"later");
+}
+
+#[test]
+fn coordinators_may_have_one_store_under_different_paths() {
+    let ((farm, store), mounts) = (with_store(TestDatabase::sqlite()), TempDir::new().unwrap());
+    let first = start_on(&farm.database, store.path()).unwrap();
+    std::os::unix::fs::symlink(store.path(), mounts.path().join("store")).unwrap();
+    start_on(&farm.database, &mounts.path().join("store")).unwrap();
+    drop(mounts);
+    assert_eq!(executable_of(&first, &upload(&first, &["late"])), b"late");
+}
+
+#[test]
+fn a_copy_that_lacks_a_chunk_is_refused_without_the_original_until_that_is_called_lost() {
+    let (farm, store) = with_store(TestDatabase::sqlite());
+    upload(&farm.db, &["one", "two"]);
+    tidy_after(&farm, HOUR);
+    let copy = copy_of(&store);
+    drop(store);
+    let refusal_without = |chunk| {
+        fs::remove_file(file_of(copy.path(), chunk).unwrap()).unwrap();
+        start_on(&farm.database, copy.path()).err().expect("it is refused").to_string()
+    };
+    for chunk in ["one", "two"] {
+        fs::write(refusal_without(chunk).rsplit(' ').next().unwrap(), "").unwrap();
+    }
+    start_on(&farm.database, copy.path()).unwrap();
+}
+
+fn a_copy_needs_the_chunks_that_a_finding_shared_with_a_collected_build(database: TestDatabase) {
+    let (mut farm, store) = with_store(database);
+    let buggy = upload(&farm.db, &["common", "bug"]);
+    upload(&farm.db, &["common", "fix"]);
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    tidy_after(&farm, Settings::default().keep_builds + HOUR);
+    let copy = copy_of(&store);
+    fs::remove_file(file_of(copy.path(), "common").unwrap()).unwrap();
+    assert!(matches!(start_on(&farm.database, copy.path()), Err(Error::Setup(_))));
+}
+
+#[test]
+fn a_store_that_was_backed_up_after_its_database_may_lack_only_what_no_finding_needs() {
+    let ((mut farm, store), backup) = (with_store(TestDatabase::sqlite()), TestDatabase::sqlite());
+    let [buggy, _] = ["bug", "fix"].map(|it| upload(&farm.db, &[it]));
+    let id = farm.submit_with("ann", "0..3", |it| it.build_id = buggy.clone());
+    farm.finish(id, &mut fake_workers(2, sevenths));
+    farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
+    [Settings::default().keep_builds + HOUR, HOUR].into_iter().for_each(|it| tidy_after(&farm, it));
+    let [whole, partial] = [(); 2].map(|()| copy_of(&store));
+    drop(store);
+    fs::remove_file(file_of(partial.path(), "bug").unwrap()).unwrap();
+    assert!(matches!(start_on(&backup, partial.path()), Err(Error::Setup(_))));
+    assert_eq!(file_of(whole.path(), "fix"), None);
+    start_on(&backup, whole.path()).unwrap();
 }

@@ -3,12 +3,13 @@
 //! The asynchronous driver is used from blocking code, because only that way can every wait have a
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
+mod hosts;
 mod keepalive;
 mod options;
 mod primary;
 mod servers;
 mod settings;
-mod standbys;
+mod standing;
 mod tls;
 mod verifier;
 
@@ -17,10 +18,10 @@ use crate::database::{Error, Trust};
 use bytes::BytesMut;
 use futures_util::FutureExt;
 use futures_util::future::maybe_done;
+use hosts::Hosts;
 use keepalive::Keepalive;
 use primary::{Primary, Search};
 use servers::Servers;
-use standbys::Standbys;
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
@@ -40,6 +41,8 @@ const BEGIN_WRITING: &str = "BEGIN ISOLATION LEVEL READ COMMITTED";
 pub(super) struct Postgres {
     servers: Arc<Servers>,
     search: Search,
+    /// `None` if the URL has only one.
+    hosts: Option<Arc<Hosts>>,
     trust: Trust,
 }
 
@@ -54,11 +57,10 @@ struct Open {
     /// Whether the latest transaction is one that writes.
     is_writing: bool,
     keepalive: Keepalive,
-    servers: Arc<Servers>,
-    /// Which of them it leads to.
-    host: usize,
-    /// `None` if the farm would follow no failover, or the operator vouches for the database.
-    standbys: Option<Standbys>,
+    hosts: Option<Arc<Hosts>>,
+    /// That of the server which it leads to.
+    timeline: u32,
+    trust: Trust,
 }
 
 struct Session {
@@ -80,7 +82,9 @@ impl Session {
 impl Postgres {
     pub fn new(url: &str, trust: Trust) -> Result<Postgres, Error> {
         let servers = Servers::new(url, |name| std::env::var(name).ok(), trust.network)?;
-        Ok(Postgres { servers: Arc::new(servers), search: Search::default(), trust })
+        let servers = Arc::new(servers);
+        let hosts = servers.are_several().then(|| Arc::new(Hosts::watch(&servers)));
+        Ok(Postgres { servers, search: Search::default(), hosts, trust })
     }
 }
 
@@ -88,8 +92,9 @@ impl Backend for Postgres {
     fn connect(&self) -> Result<Box<dyn Connection>, Error> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unavailable(error.to_string()))?;
-        let Primary { host, client, warned: unreplicated, .. } =
-            runtime.block_on(self.search.find(&self.servers))?;
+        let latest = self.hosts.as_ref().map_or(0, |it| it.timeline());
+        let Primary { timeline, client, warned: unreplicated, .. } =
+            runtime.block_on(self.search.find(&self.servers, latest))?;
         let session = Arc::new(Session { runtime: Some(runtime), client });
         session.script(settings::SESSION)?;
         let pinged = Arc::downgrade(&session);
@@ -98,8 +103,6 @@ impl Backend for Postgres {
         let values = values![self.trust.durability, self.servers.are_several()];
         let settings = Arc::new(Statement { text: settings::WRITING, rows: 1, values });
         let (prepared, in_transaction, is_writing) = Default::default();
-        let servers = Arc::clone(&self.servers);
-        let standbys = (servers.are_several() && !self.trust.durability).then(Standbys::default);
         Ok(Box::new(Open {
             session,
             prepared,
@@ -108,9 +111,9 @@ impl Backend for Postgres {
             in_transaction,
             is_writing,
             keepalive,
-            servers,
-            host,
-            standbys,
+            hosts: self.hosts.clone(),
+            timeline,
+            trust: self.trust,
         }))
     }
 
@@ -174,6 +177,7 @@ impl Open {
 
 impl Connection for Open {
     fn run(&mut self, statements: &[Statement]) -> Result<Vec<Vec<Row>>, Error> {
+        self.hosts.iter().try_for_each(|it| it.check(self.timeline))?;
         for statement in statements {
             match statement.text {
                 BEGIN_READING | BEGIN_WRITING => {
@@ -190,10 +194,10 @@ impl Connection for Open {
         if begins_writing {
             statements.insert(1, &settings);
         }
-        let in_doubt = Statement { text: standbys::IN_DOUBT, rows: 1, values: values![] };
+        let place = Statement { text: hosts::PLACE, rows: 1, values: values![] };
         let commits = self.is_writing && statements.last().is_some_and(|it| it.text == COMMIT);
-        if commits && self.standbys.is_some() {
-            statements.push(&in_doubt);
+        if commits && self.hosts.is_some() {
+            statements.push(&place);
         }
         self.keepalive.set(true);
         let answers = self.pipeline(&statements);
@@ -202,11 +206,12 @@ impl Connection for Open {
         if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
             settings::judge(risk)?;
         }
-        if commits
-            && let Some(standbys) = &mut self.standbys
-            && let Some(Value::Text(place)) = answers.pop().iter().flatten().flatten().next()
-        {
-            self.session.block_on(standbys.confirm(&self.servers, self.host, place))?;
+        if commits && let Some(hosts) = &self.hosts {
+            let place = match answers.pop().iter().flatten().flatten().next() {
+                Some(&Value::Int(place)) if !self.trust.durability => Some(place),
+                _ => None,
+            };
+            self.session.block_on(hosts.confirm(self.timeline, place))?;
         }
         Ok(answers)
     }

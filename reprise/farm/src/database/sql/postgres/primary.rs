@@ -29,11 +29,11 @@ const STANDING: &str = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8),
 
 /// A connection to a host that takes writes.
 pub(super) struct Primary {
-    pub host: usize,
+    host: usize,
     pub client: Client,
     /// Set whenever the server sends a warning.
     pub warned: Arc<AtomicBool>,
-    timeline: u32,
+    pub timeline: u32,
     is_followed: bool,
 }
 
@@ -49,8 +49,9 @@ struct Found {
 }
 
 impl Search {
-    /// All hosts are asked at once, so that a dead one costs little time.
-    pub async fn find(&self, servers: &Servers) -> Result<Primary, Error> {
+    /// All hosts are asked at once, so that a dead one costs little time. None is taken whose
+    /// timeline is before `latest`.
+    pub async fn find(&self, servers: &Servers, latest: u32) -> Result<Primary, Error> {
         let memory = || self.0.lock().expect("nothing panics over it");
         let attempts = (0..servers.count()).map(|host| Primary::connect(servers, host));
         let mut attempts = FuturesUnordered::from_iter(attempts);
@@ -58,13 +59,13 @@ impl Search {
         let mut deadline = Instant::now() + TIMEOUT;
         while let Ok(Some(attempt)) = timeout_at(deadline, attempts.next()).await {
             let last = *memory();
+            let latest = last.map_or(latest, |it| it.timeline.max(latest));
             match (attempt, last) {
                 (Err(why), _) => troubles.push(why),
-                (Ok(it), Some(last)) if it.timeline < last.timeline => troubles.push(format!(
-                    "host {} of the URL is an old primary, on timeline {} and not {}",
+                (Ok(it), _) if it.timeline < latest => troubles.push(format!(
+                    "host {} of the URL is an old primary, on timeline {} and not {latest}",
                     it.host + 1,
-                    it.timeline,
-                    last.timeline
+                    it.timeline
                 )),
                 (Ok(it), Some(last))
                     if (it.host, it.timeline) == (last.host, last.timeline)

@@ -67,11 +67,11 @@ impl Servers {
     }
 
     /// Connects to a host, which may be a standby.
-    pub async fn connect_to(&self, host: usize) -> Option<Client> {
+    pub async fn connect_to(&self, host: usize) -> Result<Client, String> {
         let connected = self.servers[host].connect(&self.tls, TargetSessionAttrs::Any).await;
-        let (client, connection) = connected.ok()?;
+        let (client, connection) = connected?;
         tokio::spawn(connection);
-        Some(client)
+        Ok(client)
     }
 }
 

@@ -1,0 +1,170 @@
+//! Watches each of a URL's hosts, so that a commit is acknowledged only if it can survive a failover.
+//!
+//! The primary's word is not enough. It goes on after another host has been promoted, and it counts any
+//! receiver that `synchronous_standby_names` matches, even one that can never be promoted.
+
+use super::TIMEOUT;
+use super::servers::Servers;
+use super::standing::{Probe, Standing};
+use crate::database::Error;
+use std::pin::pin;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+/// Run after a commit. If that is to be on a standby, this gives a place in the log at or after it.
+pub(super) const PLACE: &str = "SELECT CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT)
+    WHERE current_setting('synchronous_standby_names') <> ''";
+
+/// A host that takes longer to answer is not waited for, until it answers in time again.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// A host is asked this often, and also after each commit if it takes connections.
+const EVERY: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_millis(200);
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_multi_thread().worker_threads(1).enable_all().build().expect("a thread can start")
+});
+
+/// One connection to each host, which all commits share. Dropping it closes them.
+pub(super) struct Hosts {
+    /// The number of the latest round of questions.
+    round: watch::Sender<u64>,
+    heard: watch::Sender<Heard>,
+}
+
+struct Heard {
+    answers: Vec<Answer>,
+    /// The latest on which any host has taken writes.
+    timeline: u32,
+    /// Whether two hosts have led to one server, as proxies do.
+    are_proxies: bool,
+}
+
+#[derive(Clone)]
+struct Answer {
+    standing: Standing,
+    round: u64,
+    is_awaited: bool,
+}
+
+impl Hosts {
+    pub fn watch(servers: &Arc<Servers>) -> Hosts {
+        let none = Answer { standing: Standing::Unknown, round: 0, is_awaited: true };
+        let heard = Heard { answers: vec![none; servers.count()], timeline: 0, are_proxies: false };
+        let hosts = Hosts { round: watch::Sender::new(0), heard: watch::Sender::new(heard) };
+        for host in 0..servers.count() {
+            let probe = Probe::new(Arc::clone(servers), host);
+            RUNTIME.spawn(keep_asking(probe, host, hosts.round.subscribe(), hosts.heard.clone()));
+        }
+        hosts
+    }
+
+    /// The latest timeline on which any host has taken writes.
+    pub fn timeline(&self) -> u32 {
+        self.heard.borrow().timeline
+    }
+
+    /// Refuses a primary on this timeline, if it has been replaced.
+    pub fn check(&self, timeline: u32) -> Result<(), Error> {
+        match self.timeline() > timeline {
+            true => Err(Error::Unavailable("another host of the URL has been promoted".into())),
+            false => Ok(()),
+        }
+    }
+
+    /// Makes sure that no host had been promoted by now, and waits until a standby has the log up to
+    /// `place`.
+    pub async fn confirm(&self, timeline: u32, place: Option<i64>) -> Result<(), Error> {
+        let wait = async {
+            let mut pause = Duration::from_millis(1);
+            loop {
+                self.ask_all().await;
+                self.check(timeline)?;
+                if place.is_none_or(|place| self.heard.borrow().is_on_standby(timeline, place)) {
+                    return Ok(());
+                }
+                sleep(pause).await;
+                pause = PAUSE_MAX.min(2 * pause);
+            }
+        };
+        timeout(TIMEOUT, wait).await.map_err(|_| {
+            Error::Unavailable(
+                "no standby is known to have a commit, which another receiver that \
+                 synchronous_standby_names matches may have confirmed; start a standby, and let the \
+                 farm connect to it or grant pg_read_all_stats to the farm's role"
+                    .into(),
+            )
+        })?
+    }
+
+    async fn ask_all(&self) {
+        self.round.send_modify(|round| *round += 1);
+        let round = *self.round.borrow();
+        let have_answered =
+            |heard: &Heard| heard.answers.iter().all(|it| it.round >= round || !it.is_awaited);
+        self.heard.subscribe().wait_for(have_answered).await.expect("it has a sender");
+    }
+}
+
+impl Heard {
+    fn take(&mut self, host: usize, answer: Answer) {
+        let before = std::mem::replace(&mut self.answers[host].standing, Standing::Unknown);
+        if let Standing::Primary(now) = &answer.standing {
+            self.timeline = self.timeline.max(now.timeline);
+            let has_same_receivers =
+                matches!(before, Standing::Primary(it) if it.hidden == now.hidden);
+            for other in &mut self.answers {
+                match &other.standing {
+                    Standing::Primary(it) => self.are_proxies |= it.started == now.started,
+                    // It may be the one that has left.
+                    Standing::Closed if !has_same_receivers => other.standing = Standing::Unknown,
+                    _ => {}
+                }
+            }
+        }
+        self.answers[host] = answer;
+    }
+
+    fn is_on_standby(&self, timeline: u32, place: i64) -> bool {
+        let standings = || self.answers.iter().map(|it| &it.standing);
+        let closed = standings().filter(|it| matches!(it, Standing::Closed)).count();
+        standings().any(|standing| match standing {
+            Standing::Standby { received } => *received >= place,
+            Standing::Primary(it) if it.timeline == timeline => {
+                // Nobody can be asked about these, so there must be a standby for each.
+                let are_standbys = self.are_proxies || it.hidden.len() <= closed;
+                it.replicated >= place || (!it.hidden.is_empty() && are_standbys)
+            }
+            _ => false,
+        })
+    }
+}
+
+async fn keep_asking(
+    mut probe: Probe,
+    host: usize,
+    mut rounds: watch::Receiver<u64>,
+    heard: watch::Sender<Heard>,
+) {
+    while rounds.has_changed().is_ok() {
+        let round = *rounds.borrow_and_update();
+        let mut asked = pin!(probe.ask());
+        let (standing, is_in_time) = match timeout(PATIENCE, &mut asked).await {
+            Ok(standing) => (standing, true),
+            Err(_) => {
+                heard.send_modify(|it| it.answers[host].is_awaited = false);
+                (asked.await, false)
+            }
+        };
+        let is_connected = !matches!(standing, Standing::Unknown | Standing::Closed);
+        let is_awaited = is_connected && is_in_time;
+        heard.send_modify(|it| it.take(host, Answer { standing, round, is_awaited }));
+        match is_connected {
+            true => drop(timeout(EVERY, rounds.changed()).await),
+            false => sleep(EVERY).await,
+        }
+    }
+}
