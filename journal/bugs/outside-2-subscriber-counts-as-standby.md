@@ -17,4 +17,4 @@ Refusing wildcards would have refused working farms. Flush positions in `pg_stat
 
 ## Cost, and what is left
 With several hosts, one more statement in a commit's round trip, and with such a receiver a round trip to a standby. Neither was measured.
-Not covered: a database behind a single address, and a `pg_receivewal` that runs under another name.
+Not covered: a database behind a single address. This fix has since been replaced: see tfarm-4 and tfarm-8.

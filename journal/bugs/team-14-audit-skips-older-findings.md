@@ -12,7 +12,7 @@ The audit took the list of campaigns, which has only the latest 100 that are fin
 It asks for every other campaign by number, and audits each that has a failure or a finding. A build is checked as soon as its campaign has a finding.
 
 ## Test
-`a_lost_build_shows_in_the_audit_of_a_campaign_that_still_runs` in `reprise/farm/tests/database/store.rs`. The older campaigns have no test in the project yet.
+`a_lost_build_shows_in_the_audit_of_a_campaign_that_still_runs` in `reprise/farm/tests/database/store.rs`. For the older campaigns, see tfarm-7.
 
 ## Cost, and what is left
 One request for each campaign that the farm ever had, canaries included. A paged list would be quicker, but changes the API.

@@ -16,4 +16,4 @@ If the present store cannot be reached, a missing chunk is excused only if the c
 `an_outdated_or_partial_copy_of_the_store_is_refused` in `reprise/farm/tests/database/store.rs`.
 
 ## Cost, and what is left
-One look-up for each chunk, at a move. A partial copy with recent stamps passes if the original is gone. That, and a store that goes back to a snapshot in the same place, show only in the audit.
+One look-up for each chunk, at a move. A store that goes back to a snapshot in the same place shows only in the audit. This fix had holes: see tfarm-1 and tfarm-6.

@@ -5,7 +5,7 @@ use crate::hostile;
 use crate::workdir::{BUGGY, CLEAN, REPRISE, Running, Workdir, list, text, wait_until};
 use reprise_campaign::{Goal, Profile};
 use reprise_driver::runner::{BuildCache, Provenance, Runner};
-use reprise_farm::api::{Client, CorpusPart, Key, Priority, Submission};
+use reprise_farm::api::{Client, CorpusPart, Ending, Key, Priority, Submission};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
@@ -252,4 +252,20 @@ fn a_user_who_leaves_large_answers_unread_loses_those_and_nobody_else_does() {
     // Each is 20 MB.
     let unread = Vec::from_iter((0..20).map(|_| ask(&greedy)));
     assert_eq!([&slow, &unread[0], &unread[19]].map(is_whole), [true, false, true]);
+}
+
+#[test]
+fn a_token_is_revoked_on_the_farm_that_is_named_and_its_users_hunt_ends() {
+    let cluster = Cluster::on_sqlite();
+    std::fs::create_dir_all(cluster.workdir.path("old/farm")).unwrap();
+    cluster.workdir.json(0, "farm token create me --database old/farm/record.sqlite");
+    cluster.detach("--build CLEAN --seeds 0..1");
+    let admin = cluster.make_token("operator", "admin");
+    let mut revoke = cluster.workdir.command("farm token revoke 1 --state old --json");
+    revoke.env("REPRISE_FARM", &cluster.url).env("REPRISE_TOKEN", &admin);
+    Running::start(&mut revoke).finish().json(0);
+
+    let admin = Client::new(&cluster.url, &admin, None).unwrap();
+    assert!(admin.tokens().unwrap()[0].revoked);
+    wait_until(|| admin.campaigns().unwrap()[0].ending == Some(Ending::Cancelled));
 }

@@ -20,6 +20,8 @@ impl Maintenance {
         let (open_loans, tokens) = (Arc::clone(&app.loans), db.clone());
         let [follower, announcer, keeper, rechecker] = [(); 4].map(|()| db.clone());
         let announce = move || webhook.iter().try_for_each(|it| it.deliver(&announcer));
+        let revoke =
+            move || open_loans.close_revoked(&tokens).and(tokens.end_revoked_users_hunts());
         let mut grouper = Grouper::new(db.clone());
         let sweep = move || {
             let (began, swept) = (Instant::now(), app.db.sweep());
@@ -30,7 +32,7 @@ impl Maintenance {
         };
         Maintenance(vec![
             repeat("lend", Duration::from_millis(50), move || loans.step(&lender)),
-            repeat("revoke", Duration::from_secs(1), move || open_loans.close_revoked(&tokens)),
+            repeat("revoke", Duration::from_secs(1), revoke),
             repeat("follow", Duration::from_secs(1), move || follower.follow_branches()),
             repeat("announce", Duration::from_secs(1), announce),
             repeat("sweep", Duration::from_secs(1), sweep),

@@ -6,7 +6,7 @@
 
 use crate::api::{NewToken, Role, TokenInfo};
 use crate::database::sql::{Json, values};
-use crate::database::{Database, Error};
+use crate::database::{Database, Error, read, tracking};
 use std::collections::HashMap;
 
 /// Every token, by its stored hash.
@@ -56,6 +56,37 @@ impl Database {
         let revoke = "UPDATE tokens SET revoked = 1 WHERE id = $1 RETURNING id";
         let found: Option<u32> = self.transaction(|tx| tx.sql.maybe(revoke, values![id]))?;
         found.map(drop).ok_or_else(|| Error::Unknown(format!("token {id}")))
+    }
+
+    /// Ends the standing hunts and campaigns of users whose tokens have all been revoked. Every
+    /// coordinator calls it each second, since a submission may have been under way at a revocation.
+    pub fn end_revoked_users_hunts(&self) -> Result<(), Error> {
+        let users = self.tokens()?.into_iter().filter(|it| it.role != Role::Worker);
+        let (mut gone, valid): (Vec<_>, Vec<_>) = users.partition(|it| it.revoked);
+        gone.retain(|token| valid.iter().all(|it| it.name != token.name));
+        if gone.is_empty() {
+            return Ok(());
+        }
+        // With no more than their own rights, so that a branch which has changed hands is left alone.
+        let user = |name: &str| {
+            let token = gone.iter().find(|it| it.name == name)?;
+            Some(TokenInfo { role: Role::User, ..token.clone() })
+        };
+        let (branches, campaigns) =
+            self.pool.read(|sql| Ok((tracking::followed(sql)?, read::open_campaigns(sql)?)))?;
+        for it in branches {
+            match user(&it.owner).map(|user| self.unfollow(&user, &it.system, &it.branch)) {
+                None | Some(Err(Error::Unknown(_) | Error::Forbidden(_))) => {}
+                Some(result) => result?,
+            }
+        }
+        // One without a system is the farm's own.
+        for (id, it) in campaigns.iter().filter(|it| !it.1.system.is_empty()) {
+            if let Some(user) = user(&it.owner).filter(|_| it.finished.is_none()) {
+                self.cancel(&user, *id)?;
+            }
+        }
+        Ok(())
     }
 
     /// Every token, the earliest first.

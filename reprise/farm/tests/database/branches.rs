@@ -17,6 +17,7 @@ on_both_databases!(
     a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
     an_unpushed_commit_does_not_have_a_fix_by_being_later,
     only_its_owner_replaces_a_standing_hunt,
+    a_users_hunts_end_with_their_last_token,
     a_fix_that_is_not_proved_closes_nothing,
     another_package_with_the_same_system_fixes_nothing,
     a_finding_comes_back_only_on_a_commit_after_its_fix,
@@ -233,6 +234,23 @@ fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase)
         });
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
+    }
+}
+
+fn a_users_hunts_end_with_their_last_token(database: TestDatabase) {
+    use reprise_farm::api::{NewToken, Role};
+    let mut team = Team::new(database);
+    let db = team.farm.db.clone();
+    let [first, last, _] = [Role::User, Role::Admin, Role::Worker]
+        .map(|role| db.create_token(&NewToken::new("lead", role)).unwrap().id);
+    team.follow(0);
+    for (token, commit, standing) in [(first, 1, vec![1]), (last, 2, vec![])] {
+        let others = team.submit("ci", commit, |_, _| {});
+        db.revoke_token(token).unwrap();
+        db.end_revoked_users_hunts().unwrap();
+        team.work();
+        assert_eq!(team.standing(), standing);
+        assert_eq!(team.farm.status(others).ending, Some(Ending::Complete));
     }
 }
 

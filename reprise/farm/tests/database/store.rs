@@ -425,3 +425,19 @@ fn a_store_that_was_backed_up_after_its_database_may_lack_only_what_no_finding_n
     assert_eq!(file_of(whole.path(), "fix"), None);
     start_on(&backup, whole.path()).unwrap();
 }
+
+#[test]
+fn a_lost_build_shows_in_the_audit_of_a_campaign_whose_recheck_alone_failed() {
+    let (mut farm, store) = with_store(TestDatabase::sqlite());
+    let [_, id] = [("first", "0..3"), ("second", "1..3")].map(|(build, seeds)| {
+        let build = upload(&farm.db, &[build]);
+        let id = farm.submit_with("ann", seeds, |it| {
+            (it.build_id, it.goal.recheck) = (build.clone(), true);
+        });
+        farm.finish(id, &mut fake_workers(2, sevenths));
+        id
+    });
+    assert_eq!((farm.status(id).findings, farm.status(id).seeds_failed), (1, 0));
+    fs::remove_file(file_of(store.path(), "second").unwrap()).unwrap();
+    assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
+}

@@ -10,8 +10,8 @@ use std::collections::BTreeSet;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The campaigns [default: all that `campaigns --farm` lists, and every earlier one that has a
-    /// failure or a finding]
+    /// The campaigns [default: all that `campaigns --farm` lists, and every other that has a failure
+    /// or a finding]
     campaigns: Vec<String>,
     #[command(flatten)]
     farm: FarmChoice,
@@ -47,17 +47,19 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     })
 }
 
-/// The earliest first. The farm lists only its latest campaigns, so the others are asked for by number.
+/// The earliest first. The farm lists only its latest campaigns, so the others are asked for by number,
+/// until one is unknown. It skips no number.
 fn listed_or_failed(farm: &Farm) -> Result<Vec<Status>, Error> {
     let mut campaigns = farm.ask(Client::campaigns)?;
     let listed = BTreeSet::from_iter(campaigns.iter().map(|it| it.id.0));
-    for number in (1..listed.last().copied().unwrap_or(0)).filter(|it| !listed.contains(it)) {
+    for number in (1..).filter(|it| !listed.contains(it)) {
         match farm.ask(|client| client.status(FarmId(number))) {
             // A canary has no system.
             Ok(it) if !it.system.is_empty() && (it.findings > 0 || it.seeds_failed > 0) => {
                 campaigns.push(it);
             }
-            Ok(_) | Err(Error::Refused { status: 404, .. }) => {}
+            Ok(_) => {}
+            Err(Error::Refused { status: 404, .. }) => break,
             Err(error) => return Err(error),
         }
     }

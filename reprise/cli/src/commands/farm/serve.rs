@@ -77,7 +77,7 @@ pub struct DatabaseChoice {
     /// A postgres:// URL, or a SQLite file [default: the one that `farm up` or `farm serve` makes
     /// in the state directory]
     #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
-    database: Option<String>,
+    pub database: Option<String>,
     /// Use a PostgreSQL whose settings could lose a commit, since its storage makes up for them
     #[arg(long, env = "REPRISE_TRUST_DATABASE", value_parser = BoolishValueParser::new())]
     trust_database: bool,
@@ -86,12 +86,6 @@ pub struct DatabaseChoice {
 impl DatabaseChoice {
     pub fn trust(&self, network: NetworkChoice) -> Trust {
         Trust { network: network.get(), durability: self.trust_database }
-    }
-
-    /// The one that was named, or else the state directory's if that exists.
-    pub fn existing(&self, cx: &Context) -> Option<String> {
-        let own = cx.directory().join("farm").join(DATABASE_FILE);
-        self.database.clone().or_else(|| own.exists().then(|| own.display().to_string()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! `reprise farm token`
 
-use super::serve::DatabaseChoice;
+use super::serve::{DATABASE_FILE, DatabaseChoice};
 use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, ago, note};
 use crate::{Answer, Context, Exit};
@@ -54,7 +54,10 @@ enum TokenStore {
 
 impl Access {
     fn open(&self, cx: &Context) -> Result<TokenStore> {
-        match self.database.existing(cx) {
+        // The state directory's own may be left over from long ago, so whatever is named comes first.
+        let own = cx.directory().join("farm").join(DATABASE_FILE);
+        let own = (self.farm.url().is_none() && own.exists()).then(|| own.display().to_string());
+        match self.database.database.clone().or(own) {
             Some(database) if self.farm.farm.is_none() => {
                 let trust = self.database.trust(self.farm.network);
                 Ok(TokenStore::Database(Database::open_with(&database, trust)?))

@@ -61,7 +61,7 @@ impl Database {
             problems
                 .push(format!("it is complete, but {} seeds have no result", leased + unissued));
         }
-        if !listing.members.is_empty()
+        if listing.has_findings
             && !progress.system.is_empty()
             && (listing.lacks_build || !self.read_parts(progress.build.as_str(), drop)?)
         {
@@ -98,6 +98,8 @@ struct Listing {
     members: Vec<Seed>,
     /// The seed of each failure type's example.
     examples: Vec<Seed>,
+    /// One that only a recheck showed has no seeds.
+    has_findings: bool,
     lacks_build: bool,
     /// The end of the last lease that was taken back from a worker that has not been heard from.
     lost_until: u64,
@@ -107,6 +109,7 @@ impl Listing {
     fn read(sql: &mut Sql, id: FarmId) -> Result<Listing, Error> {
         let query = "SELECT members FROM findings WHERE campaign = $1";
         let members = sql.rows(query, values![id])?.into_iter();
+        let has_findings = members.len() > 0;
         let mut members: Vec<_> = members.flat_map(|Packed(gaps)| from_gaps(gaps)).collect();
         members.sort_unstable();
         let query = "SELECT example FROM failure_types WHERE campaign = $1";
@@ -120,6 +123,7 @@ impl Listing {
             lost_until: lost.into_iter().max().unwrap_or(0),
             members,
             examples: examples.iter().map(|it| it.0.seed).collect(),
+            has_findings,
             lacks_build,
         })
     }

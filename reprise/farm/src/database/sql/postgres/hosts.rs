@@ -14,6 +14,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+/// Run before a commit. It gives no row if there is nothing to lose.
+pub(super) const HAS_WRITTEN: &str = "SELECT 1 WHERE txid_current_if_assigned() IS NOT NULL";
 /// Run after a commit. If that is to be on a standby, this gives a place in the log at or after it.
 pub(super) const PLACE: &str = "SELECT CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT)
     WHERE current_setting('synchronous_standby_names') <> ''";

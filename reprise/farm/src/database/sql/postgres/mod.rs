@@ -194,9 +194,15 @@ impl Connection for Open {
         if begins_writing {
             statements.insert(1, &settings);
         }
-        let place = Statement { text: hosts::PLACE, rows: 1, values: values![] };
+        let [has_written, place] = [hosts::HAS_WRITTEN, hosts::PLACE].map(|text| Statement {
+            text,
+            rows: 1,
+            values: values![],
+        });
         let commits = self.is_writing && statements.last().is_some_and(|it| it.text == COMMIT);
-        if commits && self.hosts.is_some() {
+        let hosts = self.hosts.clone().filter(|_| commits);
+        if hosts.is_some() {
+            statements.insert(statements.len() - 1, &has_written);
             statements.push(&place);
         }
         self.keepalive.set(true);
@@ -206,12 +212,14 @@ impl Connection for Open {
         if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
             settings::judge(risk)?;
         }
-        if commits && let Some(hosts) = &self.hosts {
+        if let Some(hosts) = hosts {
             let place = match answers.pop().iter().flatten().flatten().next() {
                 Some(&Value::Int(place)) if !self.trust.durability => Some(place),
                 _ => None,
             };
-            self.session.block_on(hosts.confirm(self.timeline, place))?;
+            if !answers.remove(answers.len() - 2).is_empty() {
+                self.session.block_on(hosts.confirm(self.timeline, place))?;
+            }
         }
         Ok(answers)
     }
