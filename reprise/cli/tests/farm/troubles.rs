@@ -1,9 +1,11 @@
 //! Bad rows, slow seeds, full disks and replaced databases cost no more than they must.
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ENDLESS};
 use crate::spool::proxy;
 use crate::workdir::{Reply, Running, Workdir, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGSTOP};
+use reprise_farm::api::{Client, Submission};
+use reprise_farm::fixtures::fake;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
@@ -323,4 +325,48 @@ fn a_short_run_that_the_system_refuses_is_no_pass() {
     let summary = cluster.json(2, &format!("hunt {build} --budget 4 --no-shrink"));
     assert_eq!(summary["verdict"], "unsupported", "{summary}");
     assert!(summary["findings"].to_string().contains("this lot needs a long run"), "{summary}");
+}
+
+#[test]
+fn the_audit_covers_findings_whose_campaigns_ended_too_long_ago_to_be_listed() {
+    let cluster = Cluster::on_sqlite();
+    let (_worker, token) = (cluster.work("east"), cluster.make_token("bob", "user"));
+    let colleague = Client::new(&cluster.url, &token, None).unwrap();
+    let database = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    let ask = |query| database.query_one(query, [], |row| row.get::<_, String>(0)).unwrap();
+    cluster.workdir.profile("panic.toml", &["die_by_panic"]);
+    let find = || {
+        cluster.json(1, "hunt --build CLEAN --profile panic.toml --seeds 0..1 --no-shrink");
+        // It is listed until its last jobs are done, which may be after the hunt.
+        let open = "SELECT '' || count(*) FROM progress JOIN campaigns ON id = campaign
+                    WHERE open = 1 AND owner = 'user'";
+        wait_until(|| ask(open) == "0");
+    };
+    find();
+    // Their numbers are between those of the two hunts, but they end last.
+    let background = format!("hunt --background --build CLEAN --seeds {ENDLESS}");
+    cluster.start_as(&token, &background).finish().json(0);
+    let model = colleague.campaigns().unwrap().remove(0);
+    for _ in 1..100 {
+        let submission = Submission {
+            build_id: model.build_id.clone(),
+            catalog: serde_json::from_str(&ask("SELECT catalog FROM campaigns WHERE id = 1"))
+                .unwrap(),
+            goal: model.goal.clone(),
+            priority: model.priority,
+            ..fake::submission("", ENDLESS)
+        };
+        colleague.submit(&submission).unwrap();
+    }
+    find();
+    for it in colleague.campaigns().unwrap().iter().filter(|it| it.owner == "bob") {
+        colleague.cancel(it.id).unwrap();
+    }
+    wait_until(|| colleague.campaigns().unwrap().iter().all(|it| it.owner == "bob"));
+    cluster.json(0, "farm audit");
+
+    execute(&cluster, "UPDATE chunks SET data = x'00'");
+    let audit = cluster.json(1, "farm audit");
+    let is_gone = |it| text(it).ends_with("the build that its findings need is gone");
+    assert_eq!(Vec::from_iter(list(&audit["problems"]).iter().map(is_gone)), [true, true]);
 }
