@@ -1,5 +1,6 @@
 //! Using a farm from the command line.
 
+mod checkout;
 mod choice;
 mod connection;
 pub mod corpus;

@@ -1,13 +1,12 @@
 //! Which commit and branch a build is of, as a farm is told.
 
+use super::checkout::Checkout;
 use crate::build_choice::BuildChoice;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use reprise_farm::api::{Commit, Source};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::SystemTime;
-
-/// Where CI names the branch, since it checks out none.
-const BRANCH_VARIABLES: [&str; 2] = ["GITHUB_REF_NAME", "CI_COMMIT_BRANCH"];
 
 /// The options that say so, where git cannot.
 #[derive(Clone, Debug, clap::Args)]
@@ -30,109 +29,74 @@ impl SourceChoice {
     pub fn read(&self, build: &BuildChoice) -> Result<Option<Source>> {
         let file = std::path::absolute(build.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
         let directory = file.with_file_name("");
-        let git = |words: &[&str]| git(&directory, words);
-        let mut history = match &self.commit {
-            Some(name) => history(&directory, name).map_or_else(|| unknown(name), Ok)?,
-            None if build.build.is_some() => Vec::new(),
-            None => history(&directory, "HEAD").unwrap_or_default(),
+        let mut source = match &self.commit {
+            Some(name) => Some(named(&directory, name).context("--commit")?),
+            None if build.build.is_some() => None,
+            None => self.checked_out(&directory).context(
+                "cannot tell the farm which commit this is; let git read the checkout, \
+                 or give --branch and --commit with its hash",
+            )?,
         };
-        if history.is_empty() {
+        if let Some(source) = &mut source {
+            source.branch = self.branch.as_ref().unwrap_or(&source.branch).clone();
+            source.is_modified |= !build.patches.is_empty();
+            source.is_reset = self.reset;
+            if !source.branch.is_empty() && !source.parents.is_empty() {
+                source.tip_at = Checkout(&directory).tip_at(&source.branch, &source.commit)?;
+            }
+        } else {
             ensure!(
                 self.branch.is_none(),
                 "--branch: say which commit the build is of, with --commit"
             );
             ensure!(!self.reset, "--reset: say which commit the build is of, with --commit");
-            return Ok(None);
         }
-        let checked_out = || {
-            let in_ci = || BRANCH_VARIABLES.into_iter().find_map(|name| std::env::var(name).ok());
-            git(&["symbolic-ref", "--short", "HEAD"])
-                .or_else(in_ci)
-                .filter(|_| self.commit.is_none())
-        };
-        let has_edits = || {
-            git(&["status", "--porcelain", "--untracked-files=no"]).is_none_or(|it| !it.is_empty())
-        };
-        // Colleagues know only what has been pushed by the branch's name.
-        let is_unpushed = || {
-            git(&["rev-list", "--max-count=1", "@{upstream}..HEAD"])
-                .is_some_and(|it| !it.is_empty())
-        };
-        let is_modified =
-            self.commit.is_none() && (has_edits() || (self.branch.is_none() && is_unpushed()));
-        // A rebase gives many commits one time, and a clock may be wrong.
-        let time = history.iter().zip(0..).map(|(commit, distance)| commit.time + distance).max();
-        let source = Some(Source {
-            branch: self.branch.clone().or_else(checked_out).unwrap_or_default(),
-            commit: Commit { time: time.expect("there is a commit"), ..history.remove(0) },
-            is_modified: is_modified || !build.patches.is_empty(),
-            is_standing: false,
-            is_reset: self.reset,
-            ancestors: history.into_iter().map(|it| it.id).collect(),
-        });
         ensure!(
             !self.reset || !Source::branch_of(&source).is_empty(),
             "--reset needs a build of a branch: commit and push all changes, or give --branch and --commit"
         );
         Ok(source)
     }
-}
 
-/// A commit, and then its first parents.
-fn history(directory: &Path, name: &str) -> Option<Vec<Commit>> {
-    let count = format!("--max-count={}", Source::ANCESTORS_MAX);
-    let name = format!("{name}^{{commit}}");
-    let words =
-        ["rev-list", "--first-parent", "--timestamp", &count, "--end-of-options", &name, "--"];
-    let commit = |line: &str| {
-        let (time, id) = line.split_once(' ')?;
-        Some(Commit { time: i64::from(time.parse::<u32>().ok()?) * 1000, id: id.into() })
-    };
-    git(directory, &words)?.lines().map(commit).collect()
-}
-
-/// A commit that git does not know here counts as made when the farm first hears of it.
-fn unknown(name: &str) -> Result<Vec<Commit>> {
-    let is_hash = (7..=64).contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());
-    ensure!(is_hash, "--commit: `{name}` is neither a git revision here nor a commit's hash");
-    let time = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-    Ok(vec![Commit { time, id: name.to_lowercase() }])
-}
-
-fn git(directory: &Path, words: &[&str]) -> Option<String> {
-    let output = reprise_driver::runner::git(directory).args(words).output().ok()?;
-    output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim_end().into())
-}
-
-#[test]
-fn only_a_pushed_commit_with_no_edits_is_a_build_of_its_branch() {
-    let folder = tempfile::tempdir().unwrap();
-    let file = folder.path().join("system.toml");
-    let git = |words: &str| {
-        let words = format!("-c user.name=A -c user.email=a@example.org {words}");
-        git(folder.path(), &Vec::from_iter(words.split(' '))).unwrap()
-    };
-    let build = BuildChoice { system: Some(file.clone()), ..BuildChoice::default() };
-    let read =
-        |build| SourceChoice { branch: None, commit: None, reset: false }.read(build).unwrap();
-    assert_eq!(read(&build), None);
-    std::fs::write(&file, "one").unwrap();
-    for words in ["init -b main", "add .", "commit -m one", "branch remote", "branch -u remote"] {
-        git(words);
+    fn checked_out(&self, directory: &Path) -> Result<Option<Source>> {
+        let checkout = Checkout(directory);
+        let Some(mut source) = from_git(checkout, "HEAD")? else { return Ok(None) };
+        source.is_modified = checkout.has_edits()?;
+        if self.branch.is_none()
+            && let Some((branch, is_pushed)) =
+                checkout.branch(&source.commit.id, |name| std::env::var(name).ok())?
+        {
+            // Colleagues know only what has been pushed by the branch's name.
+            source.branch = branch;
+            source.is_modified |= !is_pushed;
+        }
+        Ok(Some(source))
     }
-    let first = read(&build);
-    assert_eq!(Source::branch_of(&first), "main");
-    let patched = BuildChoice { patches: vec!["edit.patch".into()], ..build.clone() };
-    assert_eq!(Source::branch_of(&read(&patched)), "");
-    std::fs::write(&file, "two").unwrap();
-    assert_eq!(Source::branch_of(&read(&build)), "");
-    git("commit -am two");
-    assert_eq!(Source::branch_of(&read(&build)), "");
-    git("branch -f remote");
-    let (first, second) = (first.unwrap(), read(&build).unwrap());
-    assert!(!second.is_modified && first.commit.time < second.commit.time);
-    assert_eq!(
-        (second.commit.id, second.ancestors),
-        (git("rev-parse HEAD"), vec![first.commit.id])
-    );
 }
+
+fn of_no_branch(commit: Commit) -> Source {
+    let (branch, is_modified, is_standing, is_reset, tip_at) = Default::default();
+    Source { branch, commit, is_modified, is_standing, is_reset, tip_at, parents: BTreeMap::new() }
+}
+
+fn from_git(checkout: Checkout<'_>, name: &str) -> Result<Option<Source>> {
+    let Some(commit) = checkout.commit(name)? else { return Ok(None) };
+    Ok(Some(Source { parents: checkout.parents(&commit.id)?, ..of_no_branch(commit) }))
+}
+
+/// A hash that git cannot look up here counts as made when the farm first hears of it.
+fn named(directory: &Path, name: &str) -> Result<Source> {
+    let is_hash = (7..=64).contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());
+    match from_git(Checkout(directory), name) {
+        Ok(None) | Err(_) if is_hash => {
+            let time = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+            Ok(of_no_branch(Commit { time, id: name.to_lowercase() }))
+        }
+        source => source?.with_context(|| {
+            format!("`{name}` is neither a git revision here nor a commit's hash")
+        }),
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -129,10 +129,15 @@ impl Source {
         let is_hash = |it: &String| {
             (7..=64).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_hexdigit())
         };
-        let are_hashes = self.ancestors.iter().chain([&self.commit.id]).all(is_hash);
+        let named = self.parents.keys().chain(self.parents.values().flatten());
+        let are_hashes = named.chain([&self.commit.id]).all(is_hash);
         require(are_hashes, "a commit's ID must be 7 to 64 hexadecimal digits")?;
         require((0..1 << 50).contains(&self.commit.time), "a commit's time is out of range")?;
-        require(self.ancestors.len() <= Self::ANCESTORS_MAX, "`ancestors` may have at most 1000")?;
+        require(
+            self.parents.len() <= Self::COMMITS_MAX
+                && self.parents.values().all(|it| it.len() <= Self::PARENTS_MAX),
+            "`parents` may have at most 1000 commits, with 16 parents each",
+        )?;
         let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
         require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
         let is_of_branch = !(self.is_modified || self.branch.is_empty());

@@ -4,13 +4,13 @@ use crate::api::FarmId;
 use reprise_campaign::RecheckTask;
 use reprise_driver::runner::BuildId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-/// A commit. A farm has no repository, so it puts a branch's commits in order by their times.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
-    /// In milliseconds since 1970, and corrected to be later than its ancestors'.
+    /// In milliseconds since 1970. It orders commits only where their ancestry is not known.
     pub time: i64,
     /// Its hash.
     pub id: String,
@@ -36,14 +36,20 @@ pub struct Source {
     /// Whether the branch has been reset to this commit. Otherwise an old one is just a late hunt.
     #[serde(default)]
     pub is_reset: bool,
-    /// The hashes of its latest ancestors, which tell whether it has a fix. They are not kept.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub ancestors: Vec<String>,
+    /// When the clone saw this commit become the branch's tip, in milliseconds since 1970, or 0. That
+    /// tells a rewritten branch from a slow hunt of what it had before.
+    #[serde(default)]
+    pub tip_at: i64,
+    /// All the parents of the commit and of its latest ancestors. A campaign's status has none.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub parents: BTreeMap<String, Vec<String>>,
 }
 
 impl Source {
-    /// The most [`Source::ancestors`].
-    pub const ANCESTORS_MAX: usize = 1000;
+    /// The most commits whose [`Source::parents`] are given.
+    pub const COMMITS_MAX: usize = 1000;
+    /// The most parents of each.
+    pub const PARENTS_MAX: usize = 16;
 
     /// The branch that this is a build of, or nothing.
     pub fn branch_of(source: &Option<Source>) -> &str {
@@ -68,7 +74,7 @@ pub struct FollowedBranch {
     pub branch: String,
     /// Who asked for it to be followed, and pays for that.
     pub owner: String,
-    /// The latest commit of which the farm has a build.
+    /// Its latest commit that has been hunted.
     pub head: Option<Commit>,
     /// The standing hunt of that build, once it has begun.
     pub campaign: Option<FarmId>,

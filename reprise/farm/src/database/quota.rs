@@ -11,7 +11,8 @@ const IN_USE: i64 = 3_600_000;
 /// How long a build waits for a worker that fell silent, and may come back with a failure.
 const AWAIT_WORKER: i64 = 90 * 24 * 3_600_000;
 
-/// Builds that no open campaign runs and no finding replays on, least lately used first.
+/// Builds that no open campaign runs, no finding replays on and no followed branch is at, least lately
+/// used first.
 ///
 /// PostgreSQL may turn `NOT EXISTS` into a join that reads every campaign for each build, under the lock.
 macro_rules! unneeded {
@@ -23,6 +24,8 @@ macro_rules! unneeded {
                 (SELECT open FROM progress WHERE campaign = campaigns.id) = 1
                 OR (SELECT count(*) FROM findings WHERE campaign = campaigns.id AND system <> '') > 0
             ) LIMIT 1) IS NULL
+            AND id NOT IN (SELECT build FROM followed JOIN heads USING (system, branch, package)
+                           JOIN commits USING (system, branch, package, id))
             ORDER BY used"
         )
     };

@@ -307,7 +307,8 @@ CREATE TABLE untracked (
 );
 CREATE INDEX untracked_by_campaign ON untracked (campaign);
 
--- The first campaign of each commit that a branch still has. Two packages may share a system's name.
+-- The first campaign of each commit that a branch has had, unless a reset took it away.
+-- Two packages may share a system's name.
 CREATE TABLE commits (
     system   TEXT NOT NULL,
     branch   TEXT NOT NULL,
@@ -319,6 +320,27 @@ CREATE TABLE commits (
     PRIMARY KEY (system, branch, id, package)
 );
 CREATE INDEX commits_by_time ON commits (system, branch, package, time, id);
+
+-- Which of those each branch is at, since which campaign. `tip_at` is from that campaign's source.
+CREATE TABLE heads (
+    system  TEXT NOT NULL,
+    branch  TEXT NOT NULL,
+    package TEXT NOT NULL,
+    id      TEXT NOT NULL,
+    tip_at  BIGINT NOT NULL,
+    since   BIGINT NOT NULL,
+    PRIMARY KEY (system, branch, package)
+);
+
+-- All the parents of each commit, and the first campaign that named them.
+CREATE TABLE ancestry (
+    system   TEXT NOT NULL,
+    id       TEXT NOT NULL,
+    parents  TEXT NOT NULL,
+    campaign BIGINT NOT NULL,
+    PRIMARY KEY (system, id)
+);
+CREATE INDEX ancestry_by_campaign ON ancestry (system, campaign);
 
 -- The branches that have standing hunts, which copy the `model`.
 CREATE TABLE followed (

@@ -1,5 +1,7 @@
 //! A branch's standing hunt, and what becomes of its findings.
 
+mod ancestry;
+
 use crate::farm::*;
 use reprise_campaign::Label;
 use reprise_driver::runner::BuildId;
@@ -10,6 +12,7 @@ use reprise_farm::api::{
 use reprise_farm::database::{Database, Error};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use serde_json::Value;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 on_both_databases!(
@@ -59,6 +62,11 @@ fn commit(number: i64) -> Commit {
     Commit { time: number, id: format!("{:07x}", 100 - number) }
 }
 
+/// What a clone knows in which each of these commits is the child of the next.
+fn line(numbers: &[i64]) -> BTreeMap<String, Vec<String>> {
+    numbers.windows(2).map(|it| (commit(it[0]).id, vec![commit(it[1]).id])).collect()
+}
+
 /// A farm with two coordinators and a worker.
 struct Team {
     farm: Farm,
@@ -89,10 +97,10 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, is_reset, ancestors) = Default::default();
+            let (is_modified, is_standing, is_reset, tip_at, parents) = Default::default();
             let (branch, commit) = ("main".into(), commit(number));
             let mut source =
-                Source { branch, commit, is_modified, is_standing, is_reset, ancestors };
+                Source { branch, commit, is_modified, is_standing, is_reset, tip_at, parents };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());
             edit(it, &mut source);
@@ -160,6 +168,10 @@ impl Team {
         events.collect()
     }
 
+    fn head(&self) -> String {
+        self.farm.db.overview().unwrap().branches.remove(0).head.unwrap().id
+    }
+
     /// The commits that have standing hunts under way.
     fn standing(&self) -> Vec<i64> {
         let running =
@@ -221,9 +233,9 @@ fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: T
     assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
 
     // Bob has verified nothing himself. Only a build that has the fix is spared the recheck.
-    for (ancestors, label) in [(vec![], Label::NotReproduced), (vec![commit(8).id], Label::Gone)] {
+    for (history, label) in [(vec![], Label::NotReproduced), (vec![7, 8], Label::Gone)] {
         let id = team.submit("bob", 7, |_, source| {
-            (source.branch, source.ancestors) = ("other".into(), ancestors.clone());
+            (source.branch, source.parents) = ("other".into(), line(&history));
         });
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
@@ -234,7 +246,7 @@ fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: T
 fn recheck_on_top_of(team: &mut Team, parent: i64) -> (Label, u64) {
     let id = team.submit("ann", 6, |_, source| {
         (source.commit, source.is_modified) = (commit(20), true);
-        source.ancestors = vec![commit(parent).id];
+        source.parents = line(&[20, parent]);
     });
     team.work();
     let recheck = &team.farm.db.results(id).unwrap().rechecks[0];
@@ -280,12 +292,14 @@ fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) 
     team.push(8);
     recheck_on_top_of(&mut team, 8);
     team.farm.database.execute(
-        r#"ALTER TABLE comparisons DROP COLUMN covered; UPDATE farm SET layout = 10;
+        r#"ALTER TABLE comparisons DROP COLUMN covered; DROP TABLE heads; DROP TABLE ancestry;
+           UPDATE farm SET layout = 10;
            UPDATE rechecks SET still_fails = 0,
                recheck = replace(recheck, '"is_verified_by_user":false,"failures_on_farm":2,', '')
            WHERE recheck NOT LIKE '%"gone_on":null%'"#,
     );
     Database::open(&team.farm.database.location()).unwrap();
+    assert_eq!(team.head(), commit(8).id);
     assert!(team.on("main").fix.is_some());
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
     assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
@@ -298,7 +312,7 @@ fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase)
     for (parent, label) in [(5, Label::NotReproduced), (8, Label::Gone)] {
         let id = team.submit("ann", 6, |_, source| {
             (source.commit, source.is_modified) = (commit(20), true);
-            source.ancestors = vec![commit(parent).id];
+            source.parents = line(&[20, parent]);
         });
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
@@ -393,7 +407,7 @@ fn a_fix_goes_with_its_commit_when_a_branch_is_rewritten(database: TestDatabase)
     for (number, build, ancestors, is_fixed) in [(20, 8, &[8, 5][..], true), (21, 6, &[5], false)] {
         team.submit("ci", build, |_, source| {
             source.commit = commit(number);
-            source.ancestors = ancestors.iter().map(|&it| commit(it).id).collect();
+            source.parents = line(&[&[number], ancestors].concat());
         });
         team.work();
         assert_eq!(team.on("main").fix.is_some(), is_fixed);
@@ -407,7 +421,7 @@ fn the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full
     let mut team = with_a_finding(database);
     team.push(8);
     let hunt = team.submit("ann", 6, |_, source| {
-        (source.commit, source.ancestors) = (commit(21), vec![commit(5).id]);
+        (source.commit, source.parents) = (commit(21), line(&[21, 5]));
     });
     let task = (0..25).find_map(|_| {
         team.farm.round(std::slice::from_mut(&mut team.worker));

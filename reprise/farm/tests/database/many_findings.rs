@@ -30,16 +30,17 @@ fn hunt(farm: &Farm, build: &str, edit: impl Fn(&mut Submission)) -> FarmId {
     })
 }
 
-fn source(branch: &str, id: &str, ancestors: &[&str]) -> Option<Source> {
+fn source(branch: &str, id: &str, parents: &[&str]) -> Option<Source> {
     let (branch, commit) = (branch.into(), Commit { time: 0, id: id.into() });
-    let ancestors = ancestors.iter().map(|&it| it.into()).collect();
+    let parents = [(id.into(), parents.iter().map(|&it| it.into()).collect())].into();
     Some(Source {
         branch,
         commit,
         is_modified: false,
         is_standing: false,
         is_reset: false,
-        ancestors,
+        tip_at: 0,
+        parents,
     })
 }
 

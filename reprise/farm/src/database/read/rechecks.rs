@@ -8,7 +8,7 @@ use super::evidence::{Brief, FarmRecords, TASK_DEPTH_MAX};
 use crate::api::{DAY, FarmId, FindingSummary, Source, Submission, digest, is_shallow};
 use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
-use crate::database::tracking::{lacking_their_fixes, verified_fix};
+use crate::database::tracking::{Ancestry, fixes_on, verified_fix};
 use crate::database::{Error, Settings};
 use reprise_campaign::recheck::{Covered, Occurrence, Records};
 use reprise_campaign::{Profile, Recheck, RecheckTask};
@@ -103,8 +103,11 @@ pub(crate) fn due_rechecks(
     let fixed = BTreeSet::<String>::from_iter(sql.rows(query, values![&*catalog.system])?);
     let unfinished = BTreeSet::from_iter(unfinished.rows()?);
 
-    let findings =
-        if goal.recheck { own_findings(sql, owner, submission, settings)? } else { Vec::new() };
+    let ancestry = &mut Ancestry::of(&catalog.system).with(source.as_ref());
+    let findings = match goal.recheck {
+        true => own_findings(sql, owner, (submission, ancestry), settings)?,
+        false => Vec::new(),
+    };
     let (mut due, mut added) = (DueRechecks::default(), 0);
     for own in findings {
         let (seen_in, finding) = (own.seen_in(), own.id.clone());
@@ -117,7 +120,8 @@ pub(crate) fn due_rechecks(
             _ if may_grow || is_here => None,
             (Some(build), _) => Some(Closing::ByOwner(build)),
             (None, Some(source)) if fixed.contains(&finding.0) => {
-                let fix = verified_fix(sql, (catalog, &finding), seen_in, source)?;
+                let fix =
+                    verified_fix(sql, (catalog, &finding), seen_in, (&source.commit, ancestry))?;
                 fix.map(|(build, covered)| Closing::ByFarm(build, covered))
             }
             (None, _) => None,
@@ -184,7 +188,7 @@ fn present_name(sql: &mut Sql, id: &FindingId, campaign: FarmId) -> Result<Optio
 fn own_findings(
     sql: &mut Sql,
     owner: &str,
-    Submission { catalog, source, .. }: &Submission,
+    (Submission { catalog, source, .. }, ancestry): (&Submission, &mut Ancestry),
     settings: &Settings,
 ) -> Result<Vec<OwnFinding>, Error> {
     let last_old: FarmId = match settings.branch_life {
@@ -203,16 +207,17 @@ fn own_findings(
     let query = "SELECT campaign, summary FROM findings WHERE campaign = ANY($1)";
     let campaigns = Vec::from_iter(commits.keys().map(|id| i64::from(id.0)));
     let mut rows: Rows = sql.rows(query, values![campaigns])?;
-    let history =
-        source.as_ref().map(|it| BTreeSet::from_iter(it.ancestors.iter().chain([&it.commit.id])));
-    let is_here = |commit: &String| {
-        commit.is_empty() || history.as_ref().is_none_or(|it| it.contains(commit))
-    };
-    let here = rows.iter().filter(|(campaign, _)| is_here(&commits[campaign]));
-    let here = BTreeSet::from_iter(here.map(|(_, Json(it))| it.id.clone()));
+    let mut here = BTreeSet::new();
+    for (campaign, Json(summary)) in &rows {
+        let is_elsewhere = match (source, &*commits[campaign]) {
+            (None, _) | (_, "") => false,
+            (Some(it), other) => ancestry.contains(sql, &it.commit.id, other)? == Some(false),
+        };
+        here.extend((!is_elsewhere).then(|| summary.id.clone()));
+    }
     rows.retain(|(_, Json(it))| here.contains(&it.id));
-    if let Some(Source { branch, is_standing: true, .. }) = source {
-        rows.extend(open_findings(sql, (&catalog.system, branch))?);
+    if let Some(source @ Source { is_standing: true, .. }) = source {
+        rows.extend(open_findings(sql, &catalog.system, source, ancestry)?);
     }
 
     let mut findings = by_finding(&mut FarmRecords { sql, catalog }, rows)?;
@@ -270,18 +275,27 @@ pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error>
     sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![campaign]).map(|Json(it)| it)
 }
 
-/// The occurrences on a branch of its open findings, whoever has had them.
-fn open_findings(sql: &mut Sql, (system, branch): (&str, &str)) -> Result<Rows, Error> {
+/// The occurrences on a branch of its open findings, whoever has had them, and of those whose fixes this
+/// commit is not known to contain.
+fn open_findings(
+    sql: &mut Sql,
+    system: &str,
+    Source { branch, commit, .. }: &Source,
+    ancestry: &mut Ancestry,
+) -> Result<Rows, Error> {
     let query = "SELECT id FROM tracked_findings WHERE system = $1 AND branch = $2 AND closed = 0
                  ORDER BY recency DESC LIMIT $3";
-    let mut ids = sql.rows(query, values![system, branch, Submission::RECHECKS_MAX])?;
-    // The tracker is about to open these again.
-    ids.extend(lacking_their_fixes(sql, (system, branch))?.into_iter().map(|id| id.0));
+    let mut ids = sql.rows(query, values![system, &**branch, Submission::RECHECKS_MAX])?;
+    for (id, fix) in fixes_on(sql, (system, branch))? {
+        if ancestry.contains(sql, &commit.id, &fix.id)? != Some(true) {
+            ids.push(id.0);
+        }
+    }
     let query = "SELECT campaign, summary FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3";
     let mut rows = Rows::new();
     for id in ids {
-        rows.append(&mut sql.rows(query, values![&*id, system, branch])?);
+        rows.append(&mut sql.rows(query, values![&*id, system, &**branch])?);
     }
     Ok(rows)
 }

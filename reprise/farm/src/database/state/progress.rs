@@ -35,7 +35,7 @@ pub struct Progress {
     pub owner: String,
     pub system: String,
     pub build: BuildId,
-    /// Without its ancestors.
+    /// Without its parents.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub source: Option<Source>,
     pub priority: Priority,

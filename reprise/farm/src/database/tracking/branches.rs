@@ -3,6 +3,7 @@
 //! Every coordinator does this, with no lock. Each step follows from one snapshot, and is harmless when
 //! it is repeated or late: a hunt's key says what it is for, and one that is outdated stays so.
 
+use super::ancestry::Ancestry;
 use super::commits::Commits;
 use super::row::Row;
 use crate::api::{
@@ -14,6 +15,7 @@ use crate::database::{Database, Error, read};
 use reprise_campaign::{Goal, SeedRange};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
+use std::collections::BTreeMap;
 
 /// Begins the key of a standing hunt that the farm has started itself.
 const KEY: &str = "standing/";
@@ -28,12 +30,15 @@ pub(super) struct Branch {
     pub head: Option<Head>,
 }
 
-/// The latest commit of a branch whose build is here.
+/// The commit that a branch is at.
 pub(super) struct Head {
     pub commit: Commit,
-    pub build: BuildId,
+    /// Unless that was deleted before the branch was followed.
+    pub build: Option<BuildId>,
     /// Its first campaign.
     pub campaign: FarmId,
+    /// The campaign that made it the head, or brought its build back. Each needs a new standing hunt.
+    since: FarmId,
     standing: Option<FarmId>,
 }
 
@@ -45,10 +50,13 @@ pub(in crate::database) fn note_source(
 ) -> Result<Option<Source>, Error> {
     let (system, branch) = (&*catalog.system, Source::branch_of(source));
     let Some(mut source) = source.clone() else { return Ok(None) };
-    if !branch.is_empty() {
-        source.commit.time = Commits::of(catalog, branch).add(sql, &source, build_id, campaign)?;
+    Ancestry::record(sql, system, &source, campaign);
+    // The farm's own hunts say nothing new of a branch, and may be outdated.
+    let is_users = !key.0.starts_with(KEY);
+    if is_users && !branch.is_empty() {
+        source.commit = Commits::of(catalog, branch).add(sql, &source, build_id, campaign)?;
     }
-    if source.is_standing && !key.0.starts_with(KEY) {
+    if is_users && source.is_standing {
         let query = "SELECT owner, catalog FROM followed JOIN campaigns ON id = model
                      WHERE followed.system = $1 AND followed.branch = $2";
         match sql.maybe::<(String, Json<Catalog>)>(query, values![system, branch])? {
@@ -70,7 +78,7 @@ pub(in crate::database) fn note_source(
             ),
         }
     }
-    Ok(Some(Source { ancestors: Vec::new(), ..source }))
+    Ok(Some(Source { parents: BTreeMap::new(), ..source }))
 }
 
 /// Every branch that is followed.
@@ -105,23 +113,27 @@ impl Branch {
     }
 
     fn read_head(&self, sql: &mut Sql) -> Result<Option<Head>, Error> {
-        let Some((commit, build, campaign)) = self.commits().built(sql, i64::MAX, 1)?.pop() else {
-            return Ok(None);
-        };
+        let mut commits = self.commits();
+        let Some(commit) = commits.head(sql)? else { return Ok(None) };
+        let Some((_, build, campaign)) = commits.find(sql, &commit)? else { return Ok(None) };
+        let build = sql.maybe("SELECT id FROM builds WHERE id = $1", values![build.as_str()])?;
+        let query = "SELECT since FROM heads WHERE system = $1 AND branch = $2 AND package = $3";
+        let since =
+            campaign.max(sql.one(query, values![&*self.system, &*self.name, &*self.package])?);
         let standing = match &self.model.1.source {
-            Some(source) if source.commit.id == commit.id && campaign <= self.model.0 => {
+            Some(source) if source.commit.id == commit.id && since <= self.model.0 => {
                 Some(self.model.0)
             }
             _ => {
                 let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
-                sql.maybe(query, values![self.owner(), &*self.key(campaign)])?
+                sql.maybe(query, values![self.owner(), &*self.key(since)])?
             }
         };
-        Ok(Some(Head { commit, build, campaign, standing }))
+        Ok(Some(Head { commit, build, campaign, since, standing }))
     }
 
     pub fn commits(&self) -> Commits<'_> {
-        Commits { system: &self.system, branch: &self.name, package: &self.package }
+        Commits::new(&self.system, &self.name, &self.package)
     }
 
     pub fn owner(&self) -> &str {
@@ -133,7 +145,7 @@ impl Branch {
     }
 
     /// The model's hunt, of the head's build and with fresh seeds.
-    fn submission(&self, sql: &mut Sql, head: &Head) -> Result<Submission, Error> {
+    fn submission(&self, sql: &mut Sql, head: &Head, build: &BuildId) -> Result<Submission, Error> {
         let query = "SELECT goal, catalog FROM campaigns WHERE id = $1";
         let (Json::<Goal>(model), Json::<Catalog>(of_model)) =
             sql.one(query, values![self.model.0])?;
@@ -147,8 +159,8 @@ impl Branch {
         goal.move_to_build_of(&latest);
         let (branch, commit) = (self.name.clone(), head.commit.clone());
         Ok(Submission {
-            key: Key(self.key(head.campaign)),
-            build_id: head.build.clone(),
+            key: Key(self.key(head.since)),
+            build_id: build.clone(),
             catalog: Catalog { faults: of_model.faults, ..catalog },
             goal,
             priority: Priority::Background,
@@ -160,7 +172,8 @@ impl Branch {
                 is_modified: false,
                 is_standing: true,
                 is_reset: false,
-                ancestors: Vec::new(),
+                tip_at: 0,
+                parents: BTreeMap::new(),
             }),
         })
     }
@@ -196,8 +209,9 @@ impl Database {
 
     fn follow(&self, branch: &Branch) -> Result<(), Error> {
         let Some(head) = &branch.head else { return Ok(()) };
-        if head.standing.is_none() {
-            self.submit(branch.owner(), &self.pool.read(|sql| branch.submission(sql, head))?)?;
+        if let (None, Some(build)) = (head.standing, &head.build) {
+            let submission = self.pool.read(|sql| branch.submission(sql, head, build))?;
+            self.submit(branch.owner(), &submission)?;
         }
         self.compare_findings(branch, head)
     }

@@ -2,6 +2,7 @@
 
 use super::bisection::{Step, next_step};
 use super::branches::{Branch, Head};
+use super::commits::Commits;
 use super::given::Given;
 use super::row::Row;
 use crate::api::{Cause, Commit, Comparison, FarmId, Fix, Presence, digest};
@@ -15,7 +16,7 @@ use std::collections::BTreeSet;
 /// The most that are under way for one branch. Each may take some core-minutes.
 const UNDER_WAY_MAX: usize = 8;
 /// How far back a bisection looks.
-const COMMITS_MAX: u64 = 256;
+const COMMITS_MAX: usize = 256;
 
 /// What is known of one commit. The answer is missing while its job is under way.
 struct Answer {
@@ -42,7 +43,8 @@ impl Database {
             let query = "SELECT state FROM tracked_findings
                          WHERE branch = $1 AND system = $2 AND closed = 0 ORDER BY recency DESC";
             let rows = Row::read(sql, query, values![&*branch.name, &*branch.system])?;
-            let action = |row| Ok((next_action(sql, (branch, head), &row)?, row));
+            let mut commits = branch.commits();
+            let action = |row| Ok((next_action(sql, (&mut commits, head), &row)?, row));
             let actions = rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()?;
             Ok((read::farm(sql)?.1 / 1000, actions))
         })?;
@@ -73,10 +75,10 @@ impl Database {
             others.retain(|it| it.finding.system == read.finding.system);
             let own = others.extract_if(.., |it| it.finding.branch == read.finding.branch).next();
             let Some(mut row) = own else { return Ok(()) };
+            let commits = &mut branch.commits();
             match action {
                 Action::Close(commit, is_everywhere)
-                    if row.may_be_fixed_by(commit)
-                        && branch.commits().find(tracker.sql, commit)?.is_some() =>
+                    if row.may_be_fixed_by(tracker.sql, commits, commit)? =>
                 {
                     let (on, id) = ((&*branch.system, &*branch.name), &row.finding.summary.id);
                     let failures_not_rerun =
@@ -93,11 +95,15 @@ impl Database {
                     others
                         .retain(|it| it.finding.fix.is_none() && !tracker.is_followed(&it.finding));
                     for mut other in others.into_iter().filter(|_| *is_everywhere) {
-                        other.finding.fix.clone_from(&row.finding.fix);
-                        tracker.save(other)?;
+                        if !other.has_outlived(tracker.sql, &mut commits.ancestry, commit)? {
+                            other.finding.fix.clone_from(&row.finding.fix);
+                            tracker.save(other)?;
+                        }
                     }
                 }
-                Action::NoteUnproven(commit) if row.may_be_fixed_by(commit) => {
+                Action::NoteUnproven(commit)
+                    if row.may_be_fixed_by(tracker.sql, commits, commit)? =>
+                {
                     row.finding.unproven_on = Some(commit.clone());
                 }
                 Action::NoteCause(cause) if first_seen(&row) == first_seen(read) => {
@@ -172,10 +178,10 @@ fn first_seen(row: &Row) -> Option<&Commit> {
 
 fn next_action(
     sql: &mut Sql,
-    (branch, head): (&Branch, &Head),
+    (commits, head): (&mut Commits<'_>, &Head),
     row: &Row,
 ) -> Result<Action, Error> {
-    let (finding, may_be_fixed) = (&row.finding, row.may_be_fixed_by(&head.commit));
+    let (finding, may_be_fixed) = (&row.finding, row.may_be_fixed_by(sql, commits, &head.commit)?);
     // Only a shrunk plan tells one bug from another.
     let needs_cause = finding.cause.is_none() && row.example.is_some();
     let Some(first) = first_seen(row).filter(|_| finding.summary.kind.is_bug()) else {
@@ -185,8 +191,13 @@ fn next_action(
         return Ok(Action::Announce);
     }
     let answers = answers(sql, row)?;
-    let later = answers.iter().filter(|it| it.is_later && row.may_be_fixed_by(&it.commit));
-    let latest = later.filter(|it| it.presence.is_some()).max_by_key(|it| &it.commit);
+    let mut latest = None;
+    for answer in answers.iter().rev().filter(|it| it.is_later && it.presence.is_some()) {
+        if row.may_be_fixed_by(sql, commits, &answer.commit)? {
+            latest = Some(answer);
+            break;
+        }
+    }
     match latest {
         Some(Answer {
             commit,
@@ -202,7 +213,7 @@ fn next_action(
         _ => {}
     }
     if needs_cause {
-        let earlier = earlier_commits(sql, branch, row, first)?;
+        let earlier = earlier_commits(sql, commits, row, first)?;
         let known =
             |commit: &Commit| answers.iter().rfind(|it| it.commit.id == commit.id)?.presence;
         let known =
@@ -217,9 +228,11 @@ fn next_action(
         });
     }
     let is_tried = answers.iter().any(|it| it.is_later && it.commit.id == head.commit.id);
-    Ok(match !is_tried && has_passed_a_recheck(sql, row, head)? {
-        true => Action::Compare(head.commit.clone(), head.build.clone(), true),
-        false => Action::Announce,
+    Ok(match &head.build {
+        Some(build) if !is_tried && has_passed_a_recheck(sql, row, head)? => {
+            Action::Compare(head.commit.clone(), build.clone(), true)
+        }
+        _ => Action::Announce,
     })
 }
 
@@ -243,14 +256,23 @@ fn answers(sql: &mut Sql, Row { finding, .. }: &Row) -> Result<Vec<Answer>, Erro
 /// Those whose builds are here, the latest first. A bug that has come back did so after its fix.
 fn earlier_commits(
     sql: &mut Sql,
-    branch: &Branch,
+    commits: &mut Commits<'_>,
     row: &Row,
     first: &Commit,
 ) -> Result<Vec<(Commit, BuildId)>, Error> {
-    let built = branch.commits().built(sql, first.time, COMMITS_MAX)?;
-    let is_candidate = |it: &Commit| it < first && Some(it) >= row.good_on.as_ref();
-    let commits = built.into_iter().map(|(commit, build, _)| (commit, build));
-    Ok(commits.filter(|it| is_candidate(&it.0)).collect())
+    let mut earlier = Vec::new();
+    for (commit, build) in commits.built_before(sql, first, COMMITS_MAX)? {
+        match &row.good_on {
+            Some(good)
+                if commits.ancestry.follows(sql, first, good)?
+                    && commits.ancestry.follows(sql, good, &commit)? =>
+            {
+                break;
+            }
+            _ => earlier.push((commit, build)),
+        }
+    }
+    Ok(earlier)
 }
 
 /// A recheck is cheap, and most commits fix nothing. One that shows the bug has moved the row on already.

@@ -4,6 +4,7 @@
 //! then brings these rows up to date, under a lock of its own. So no page reads more than it shows,
 //! and no worker waits for any of this. See journal/following-branches.md.
 
+mod ancestry;
 mod announcements;
 mod bisection;
 mod branches;
@@ -14,10 +15,10 @@ mod read;
 mod row;
 mod sightings;
 
+pub(super) use ancestry::Ancestry;
 pub use announcements::Announcement;
 pub(super) use branches::{followed, note_source};
-pub(super) use commits::lacking_their_fixes;
-pub(super) use read::{latest_findings, verified_fix};
+pub(super) use read::{fixes_on, latest_findings, verified_fix};
 
 use crate::api::{FarmId, FindingChange, TrackedFinding};
 use crate::database::sql::{Sql, values};

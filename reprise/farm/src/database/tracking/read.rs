@@ -1,10 +1,11 @@
 //! Lists of findings and campaigns, and trends.
 
+use super::ancestry::Ancestry;
 use super::commits::Commits;
 use super::given::Given;
 use super::row::Row;
 use crate::api::{
-    Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Source, Status, TrackedFinding,
+    Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Status, TrackedFinding,
 };
 use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::Progress;
@@ -56,6 +57,11 @@ impl Database {
         }
         campaigns.dedup();
         Some(campaigns).filter(|it| !it.is_empty()).ok_or(Error::Unknown(format!("finding {id}")))
+    }
+
+    /// Whether `other` is `commit` or one of its ancestors, if the hunts of a system have shown that.
+    pub fn contains(&self, system: &str, commit: &str, other: &str) -> Result<Option<bool>, Error> {
+        self.pool.read(|sql| Ancestry::of(system).contains(sql, commit, other))
     }
 
     /// A page of campaigns.
@@ -142,28 +148,29 @@ pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingS
     asked.into_iter().map(labelled).collect()
 }
 
+/// The findings that the farm has closed on a branch, each with the commit that fixed it.
+pub(in crate::database) fn fixes_on(
+    sql: &mut Sql,
+    (system, branch): (&str, &str),
+) -> Result<Vec<(FindingId, Commit)>, Error> {
+    let fix = |Row { finding, .. }| Some((finding.summary.id, finding.fix?.verified_on?.1));
+    Ok(Row::closed(sql, system, branch)?.into_iter().filter_map(fix).collect())
+}
+
 /// The build on which the farm has verified a finding's fix, if it did so after the campaign `seen_in`,
-/// and if this source has that fix. It comes with the evidence that was run.
+/// and if this commit is known to contain that fix. It comes with the evidence that was run.
 pub(in crate::database) fn verified_fix(
     sql: &mut Sql,
     (catalog, id): (&Catalog, &FindingId),
     seen_in: FarmId,
-    source: &Source,
+    (commit, ancestry): (&Commit, &mut Ancestry),
 ) -> Result<Option<(BuildId, Covered)>, Error> {
     let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE id = $1 AND system = $2 AND closed > 0";
-    let has = |sql: &mut Sql, branch: &str, fix: &Commit| {
-        let has = source.ancestors.contains(&fix.id)
-            || source.commit.id == fix.id
-            // An unpushed commit may be later, and yet be on top of an earlier one.
-            || (!source.is_modified && source.branch == branch && source.commit >= *fix
-                && Commits::of(catalog, branch).lost_after(sql, source)?.is_none_or(|it| fix.time <= it));
-        Ok::<_, Error>(has)
-    };
     for row in Row::read(sql, query, values![&*id.0, &*catalog.system])? {
         if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
             && seen_in <= after
-            && has(sql, &branch, &fix)?
+            && ancestry.contains(sql, &commit.id, &fix.id)? == Some(true)
         {
             let covered = Given::passed_by(sql, (&catalog.system, &branch), id, &fix)?.covered();
             let commit = Commits::of(catalog, &branch).find(sql, &fix)?;

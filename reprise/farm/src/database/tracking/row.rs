@@ -1,6 +1,8 @@
 //! One finding on one branch, and the rules by which it is opened, closed and announced.
 
+use super::ancestry::Ancestry;
 use super::announcements::Event;
+use super::commits::Commits;
 use crate::api::{Cause, Commit, FarmId, FindingSummary, Fix, TrackedFinding};
 use crate::database::Error;
 use crate::database::sql::{Json, Sql, Value, values};
@@ -123,19 +125,28 @@ impl Row {
         let Some((first, _)) = seen_on.as_ref().filter(|_| summary.kind.is_bug()) else {
             return Ok(());
         };
-        let is_twin = |Row { finding: other, told, .. }: &Row| {
+        let is_alike = |Row { finding: other, told, .. }: &Row| {
             (told.is_open || other.muted_until.is_some())
                 && (other.summary.kind, &other.summary.symptom) == (summary.kind, &summary.symptom)
                 && !other.summary.ignored
-                && other.seen_on.as_ref().is_some_and(|(its_first, its_last)| {
-                    its_first < first && cause.as_ref().is_none_or(|it| it.first_bad <= *its_last)
-                })
         };
         let query = "SELECT state FROM tracked_findings WHERE branch = $1 AND system = $2
                      AND closed = 0 AND id <> $3 AND words = lower(id) || $4 ORDER BY opened";
         let values = values![&**branch, &**system, &*summary.id.0, &*self.symptom_words()];
-        let twin = Row::read(sql, query, values)?.into_iter().find(is_twin);
-        self.finding.twin = twin.map(|it| it.finding.summary.id);
+        let mut ancestry = Ancestry::of(system);
+        for Row { finding: other, .. } in
+            Row::read(sql, query, values)?.into_iter().filter(is_alike)
+        {
+            let Some((its_first, its_last)) = &other.seen_on else { continue };
+            let is_younger = match cause {
+                Some(cause) => ancestry.follows(sql, &cause.first_bad, its_last)?,
+                None => false,
+            };
+            if !is_younger && ancestry.follows(sql, first, its_first)? {
+                self.finding.twin = Some(other.summary.id);
+                break;
+            }
+        }
         Ok(())
     }
 
@@ -145,7 +156,6 @@ impl Row {
 
     /// Takes in that a campaign lists it at this place.
     pub fn list(&mut self, seen: &Sighting<'_>, summary: FindingSummary, place: i64) {
-        self.see(seen);
         if summary.shrunk && !summary.ignored {
             self.example = self.example.max(Some(seen.campaign));
         }
@@ -158,15 +168,30 @@ impl Row {
         }
     }
 
-    /// Takes in that a campaign's build has its bug. That opens it again, unless the build is from before
-    /// its fix.
-    pub fn see(&mut self, seen: &Sighting<'_>) {
+    /// Takes in that a campaign's build has its bug. That opens it again, unless the build lacks its fix.
+    pub fn see(
+        &mut self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        seen: &Sighting<'_>,
+    ) -> Result<(), Error> {
         let finding = &mut self.finding;
-        let is_before = |fix: &Commit| seen.commit.is_some_and(|it| it < fix);
+        let mut is_outdated_by = |fix: &Commit| {
+            let Some(commit) = seen.commit.filter(|it| it.id != fix.id) else { return Ok(false) };
+            Ok::<_, Error>(
+                !commits.is_head(sql, commit)?
+                    && !commits.ancestry.follows(sql, commit, fix)?
+                    && commits.has(sql, fix)?,
+            )
+        };
         if let Some(Fix { verified_on, after, .. }) = &finding.fix {
             match verified_on {
-                Some((branch, fix)) if branch == seen.branch && is_before(fix) => return,
-                Some((branch, _)) if branch != seen.branch && seen.campaign <= *after => return,
+                Some((branch, fix)) if branch == seen.branch && is_outdated_by(fix)? => {
+                    return Ok(());
+                }
+                Some((branch, _)) if branch != seen.branch && seen.campaign <= *after => {
+                    return Ok(());
+                }
                 _ => {}
             }
             let on_this_branch = verified_on.clone().filter(|(branch, _)| branch == seen.branch);
@@ -174,14 +199,48 @@ impl Row {
             (finding.fix, finding.seen_on, finding.cause) = (None, None, None);
             finding.opened = seen.at;
         }
-        let Some(commit) = seen.commit.filter(|_| !self.good_on.as_ref().is_some_and(is_before))
-        else {
-            return;
+        match (seen.commit, &self.good_on) {
+            (None, _) => Ok(()),
+            (_, Some(good)) if is_outdated_by(good)? => Ok(()),
+            (Some(commit), _) => self.see_on(sql, commits, commit),
+        }
+    }
+
+    /// Widens the span of commits that have shown it. One that the branch has lost gives way.
+    fn see_on(
+        &mut self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        commit: &Commit,
+    ) -> Result<(), Error> {
+        let TrackedFinding { seen_on, cause, unproven_on, .. } = &mut self.finding;
+        let (first, last) = seen_on.get_or_insert((commit.clone(), commit.clone()));
+        if !commits.has(sql, commit)? {
+            return Ok(());
+        }
+        let is_head = commits.is_head(sql, commit)?;
+        let mut gives_way = |old: &Commit, (earlier, later): (&Commit, &Commit)| {
+            Ok::<_, Error>(
+                commits.ancestry.follows(sql, later, earlier)? || !commits.has(sql, old)?,
+            )
         };
-        let (first, last) = finding.seen_on.get_or_insert((commit.clone(), commit.clone()));
-        (*first, *last) = (commit.min(first).clone(), commit.max(last).clone());
-        finding.cause.take_if(|cause| *commit < cause.first_bad);
-        finding.unproven_on.take_if(|unproven| commit >= unproven);
+        if gives_way(first, (commit, first))? {
+            first.clone_from(commit);
+        }
+        if is_head || gives_way(last, (last, commit))? {
+            last.clone_from(commit);
+        }
+        if let Some(Cause { first_bad, .. }) = cause
+            && gives_way(first_bad, (commit, first_bad))?
+        {
+            *cause = None;
+        }
+        if let Some(unproven) = unproven_on
+            && (unproven.id == commit.id || gives_way(unproven, (unproven, commit))?)
+        {
+            *unproven_on = None;
+        }
+        Ok(())
     }
 
     /// Takes in a user's recheck, which knew of their failures up to the campaign `knew_of`. Says whether
@@ -195,10 +254,38 @@ impl Row {
         self.users.values().all(|had| had.rechecked.is_some_and(|(_, is_closed)| is_closed))
     }
 
-    /// Whether it is open, and has shown only on commits before this one.
-    pub fn may_be_fixed_by(&self, commit: &Commit) -> bool {
-        let last = self.finding.seen_on.as_ref().map(|(_, last)| last);
-        self.finding.fix.is_none() && last.is_some_and(|last| last < commit)
+    /// Whether it is open, the branch has this commit, and it has shown only on earlier or lost ones.
+    pub fn may_be_fixed_by(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        commit: &Commit,
+    ) -> Result<bool, Error> {
+        let (None, Some((_, last))) = (&self.finding.fix, &self.finding.seen_on) else {
+            return Ok(false);
+        };
+        match commits.has(sql, last)? {
+            true => Ok(commits.ancestry.follows(sql, commit, last)? && commits.has(sql, commit)?),
+            false => commits.is_head(sql, commit),
+        }
+    }
+
+    /// Whether it has shown on a commit that is known to contain this one, which is then no fix.
+    pub fn has_outlived(
+        &self,
+        sql: &mut Sql,
+        ancestry: &mut Ancestry,
+        fix: &Commit,
+    ) -> Result<bool, Error> {
+        let Some((_, last)) = &self.finding.seen_on else { return Ok(false) };
+        Ok(ancestry.contains(sql, &last.id, &fix.id)? == Some(true))
+    }
+
+    /// The closed ones of a branch.
+    pub fn closed(sql: &mut Sql, system: &str, branch: &str) -> Result<Vec<Row>, Error> {
+        let query =
+            "SELECT state FROM tracked_findings WHERE branch = $2 AND system = $1 AND closed > 0";
+        Row::read(sql, query, values![system, branch])
     }
 
     pub fn unmute(&mut self) {

@@ -1,7 +1,8 @@
 //! Takes a campaign into the history, and its findings and rechecks into their rows.
 
+use super::Tracker;
+use super::commits::Commits;
 use super::row::{Row, Sighting};
-use super::{Tracker, lacking_their_fixes};
 use crate::api::{DAY, Ending, FarmId, FindingSummary, Fix, Source};
 use crate::database::sql::{Json, values};
 use crate::database::state::Progress;
@@ -18,7 +19,7 @@ impl Tracker<'_> {
         }
         let (day, cpu) = (progress.submitted / 1000 / DAY, progress.cpu.as_secs());
         let query = "SELECT count(*) FROM history WHERE campaign = $1";
-        if source.as_ref().is_some_and(|it| it.is_standing)
+        if self.followed.contains(&(system.clone(), branch.into()))
             && !self.sql.one::<bool>(query, values![campaign])?
         {
             self.reopen_those_without_fixes(system, branch)?;
@@ -42,21 +43,26 @@ impl Tracker<'_> {
         let read = Row::read(self.sql, query, values![campaign, &**system, branch])?;
         let read = Rows::from_iter(read.into_iter().map(|row| (key(&row), row)));
         let mut rows = read.clone();
-        self.take_rechecks(&seen, progress.build.as_str(), &mut rows)?;
+        let catalog = read::catalog(self.sql, campaign)?;
+        let commits = &mut Commits::of(&catalog, branch);
+        self.take_rechecks((&seen, commits), progress.build.as_str(), &mut rows)?;
         if has_names {
-            self.take_findings(&seen, &mut rows)?;
+            self.take_findings((&seen, commits), &mut rows)?;
         }
         let mut changed = rows.into_iter().filter(|(key, row)| read.get(key) != Some(row));
         changed.try_for_each(|(_, row)| self.save(row))
     }
 
-    /// A followed branch needs fixes of its own. It gets a new standing hunt whenever it comes to be
-    /// followed, and whenever it loses a commit.
+    /// A fix holds on a followed branch only while that has its commit. Any hunt may show that it has not.
     fn reopen_those_without_fixes(&mut self, system: &str, branch: &str) -> Result<(), Error> {
-        for id in lacking_their_fixes(self.sql, (system, branch))? {
-            let query =
-                "SELECT state FROM tracked_findings WHERE id = $1 AND system = $2 AND branch = $3";
-            for mut row in Row::read(self.sql, query, values![&*id.0, system, branch])? {
+        let query = "SELECT package FROM followed WHERE system = $1 AND branch = $2";
+        let package: String = self.sql.one(query, values![system, branch])?;
+        let mut commits = Commits::new(system, branch, &package);
+        for mut row in Row::closed(self.sql, system, branch)? {
+            if let Some(Fix { verified_on: Some((_, fix)), .. }) = &row.finding.fix
+                && (!commits.has(self.sql, fix)?
+                    || row.has_outlived(self.sql, &mut commits.ancestry, fix)?)
+            {
                 row.finding.fix = None;
                 self.save(row)?;
             }
@@ -64,7 +70,11 @@ impl Tracker<'_> {
         Ok(())
     }
 
-    fn take_findings(&mut self, seen: &Sighting<'_>, rows: &mut Rows) -> Result<(), Error> {
+    fn take_findings(
+        &mut self,
+        (seen, commits): (&Sighting<'_>, &mut Commits<'_>),
+        rows: &mut Rows,
+    ) -> Result<(), Error> {
         let query = "SELECT summary, place FROM findings WHERE campaign = $1";
         let listed: Vec<(Json<FindingSummary>, i64)> =
             self.sql.rows(query, values![seen.campaign])?;
@@ -77,14 +87,16 @@ impl Tracker<'_> {
                 new.finding.owner = new.finding.owner.max(other.finding.owner.clone());
                 new.finding.muted_until = new.finding.muted_until.max(other.finding.muted_until);
             }
-            rows.entry((id, seen.branch.into())).or_insert(new).list(seen, summary, place);
+            let row = rows.entry((id, seen.branch.into())).or_insert(new);
+            row.see(self.sql, commits, seen)?;
+            row.list(seen, summary, place);
         }
         Ok(())
     }
 
     fn take_rechecks(
         &mut self,
-        seen: &Sighting<'_>,
+        (seen, commits): (&Sighting<'_>, &mut Commits<'_>),
         build: &str,
         rows: &mut Rows,
     ) -> Result<(), Error> {
@@ -99,7 +111,7 @@ impl Tracker<'_> {
             for branch in ["", seen.branch] {
                 let Some(row) = rows.get_mut(&(id.clone(), branch.into())) else { continue };
                 if is_reproduced && branch == seen.branch {
-                    row.see(seen);
+                    row.see(self.sql, commits, seen)?;
                 }
                 // A fix that was verified on another build says nothing of a branch. Only the farm closes a
                 // finding on one that it follows.

@@ -1,0 +1,215 @@
+//! What is read from real repositories, and what a farm makes of it.
+
+use super::*;
+use reprise_farm::api::{Priority, Submission};
+use reprise_farm::database::Database;
+use reprise_farm::fixtures::{TestDatabase, fake};
+use std::collections::BTreeSet;
+use std::process::Command;
+use tempfile::TempDir;
+
+struct Repository(TempDir);
+
+impl Repository {
+    fn new() -> Repository {
+        let repository = Repository(tempfile::tempdir().unwrap());
+        repository.git("init -b main");
+        repository
+    }
+
+    fn with_remote(origin: &Repository) -> Repository {
+        let clone = Repository::new();
+        clone.git(&format!("remote add origin file://{}", origin.0.path().display()));
+        clone
+    }
+
+    fn git(&self, words: &str) -> String {
+        self.git_at(0, words)
+    }
+
+    fn git_at(&self, second: u64, words: &str) -> String {
+        let mut git = Command::new("git");
+        git.current_dir(&self.0).args(["-c", "user.name=A", "-c", "user.email=a@example.org"]);
+        for name in ["GIT_AUTHOR_DATE", "GIT_COMMITTER_DATE"] {
+            git.env(name, format!("{} +0000", 1_700_000_000 + second));
+        }
+        let output = git.args(words.split_whitespace()).output().unwrap();
+        assert!(output.status.success(), "git {words}: {output:?}");
+        String::from_utf8(output.stdout).unwrap().trim_end().into()
+    }
+
+    fn read(&self, branch: Option<&str>, commit: Option<&str>) -> Result<Option<Source>> {
+        let system = Some(self.0.path().join("system.toml"));
+        SourceChoice {
+            branch: branch.map(Into::into),
+            commit: commit.map(Into::into),
+            reset: false,
+        }
+        .read(&BuildChoice { system, ..BuildChoice::default() })
+    }
+
+    /// The branch that a build is of, with these variables set.
+    fn branch(&self, variables: &[(&str, &str)]) -> String {
+        let variable = |name: &str| Some(variables.iter().find(|it| it.0 == name)?.1.into());
+        let branch = Checkout(self.0.path()).branch(&self.git("rev-parse HEAD"), variable).unwrap();
+        branch.filter(|(_, is_pushed)| *is_pushed).unwrap_or_default().0
+    }
+}
+
+#[test]
+fn only_a_pushed_commit_with_no_edits_is_a_build_of_its_branch() {
+    let folder = tempfile::tempdir().unwrap();
+    let file = folder.path().join("system.toml");
+    let git = |words: &str| {
+        let words = format!("-c user.name=A -c user.email=a@example.org {words}");
+        Checkout(folder.path()).git(&Vec::from_iter(words.split(' '))).unwrap()
+    };
+    let build = BuildChoice { system: Some(file.clone()), ..BuildChoice::default() };
+    let read =
+        |build| SourceChoice { branch: None, commit: None, reset: false }.read(build).unwrap();
+    assert_eq!(read(&build), None);
+    std::fs::write(&file, "one").unwrap();
+    for words in ["init -b main", "add .", "commit -m one", "branch remote", "branch -u remote"] {
+        git(words);
+    }
+    let first = read(&build);
+    assert_eq!(Source::branch_of(&first), "main");
+    let patched = BuildChoice { patches: vec!["edit.patch".into()], ..build.clone() };
+    assert_eq!(Source::branch_of(&read(&patched)), "");
+    std::fs::write(&file, "two").unwrap();
+    assert_eq!(Source::branch_of(&read(&build)), "");
+    git("commit -am two");
+    assert_eq!(Source::branch_of(&read(&build)), "");
+    git("branch -f remote");
+    let (first, second) = (first.unwrap(), read(&build).unwrap());
+    assert!(!second.is_modified);
+    assert_eq!(second.commit.id, git("rev-parse HEAD"));
+    let parents = [(second.commit.id, vec![first.commit.id.clone()]), (first.commit.id, vec![])];
+    assert_eq!(second.parents, parents.into());
+}
+
+/// A clone whose `main` has no upstream.
+fn clone_of_one_commit() -> Repository {
+    let origin = Repository::new();
+    origin.git("commit --allow-empty -m one");
+    let clone = Repository::with_remote(&origin);
+    clone.git("pull origin main");
+    clone
+}
+
+#[test]
+fn a_commit_is_pushed_only_if_the_remotes_branch_of_that_name_has_it() {
+    let clone = clone_of_one_commit();
+    for (words, branch) in [
+        ("tag main", "main"),
+        ("commit --allow-empty -m two", ""),
+        ("update-ref refs/remotes/origin/experiment HEAD", ""),
+        ("branch -u origin/experiment", ""),
+        ("update-ref refs/remotes/origin/main HEAD", "main"),
+        ("checkout -b new", ""),
+    ] {
+        clone.git(words);
+        assert_eq!(clone.branch(&[]), branch, "after {words}");
+    }
+}
+
+#[test]
+fn only_the_commit_that_ci_names_is_of_the_branch_that_it_names() {
+    let clone = clone_of_one_commit();
+    let base = clone.git("rev-parse HEAD");
+    clone.git("commit --allow-empty -m request");
+    clone.git("update-ref refs/remotes/origin/main HEAD");
+    let of_fork = [("GITHUB_REF_NAME", "main"), ("GITHUB_SHA", &base), ("GITHUB_HEAD_REF", "main")];
+    assert_eq!(clone.branch(&of_fork), "");
+    clone.git("checkout --detach");
+    for (name, commit) in [("GITHUB_REF_NAME", "GITHUB_SHA"), ("CI_COMMIT_BRANCH", "CI_COMMIT_SHA")]
+    {
+        assert_eq!(clone.branch(&[(name, "main"), (commit, &base)]), "");
+        assert_eq!(clone.branch(&[(name, "main"), (commit, &clone.git("rev-parse HEAD"))]), "main");
+        assert_eq!(clone.branch(&[(name, "main")]), "main");
+    }
+}
+
+#[test]
+fn a_stale_clone_does_not_vouch_that_its_commit_is_the_tip() {
+    let clone = clone_of_one_commit();
+    let tip_at = || clone.read(Some("main"), None).unwrap().unwrap().tip_at;
+    let fetched = tip_at();
+    clone.git("checkout --detach");
+    assert!(fetched > 0 && tip_at() == fetched);
+    clone.git("commit --allow-empty -m two");
+    assert_eq!(tip_at(), 0);
+}
+
+#[test]
+fn a_checkout_that_git_refuses_is_an_error() {
+    assert_eq!(Repository::new().read(None, None).unwrap(), None);
+    let clone = clone_of_one_commit();
+    let head = clone.git("rev-parse HEAD");
+    clone.git("config core.repositoryformatversion 99");
+    for commit in [None, Some("HEAD")] {
+        let error = format!("{:#}", clone.read(None, commit).unwrap_err());
+        assert!(error.contains("git") && error.contains("99"), "{error}");
+    }
+    assert_eq!(clone.read(Some("main"), Some(&head)).unwrap().unwrap().commit.id, head);
+}
+
+/// Commits with merges, side lines, equal times and wrong ones. The last contains all.
+fn random_history(origin: &Repository, rng: &mut fastrand::Rng) -> Vec<String> {
+    let (tree, mut commits) = (origin.git("write-tree"), Vec::<String>::new());
+    for number in 0..16_usize {
+        let parents: BTreeSet<_> = match number {
+            0 | 15 => (0..number).collect(),
+            _ => (0..rng.u8(1..3)).map(|_| rng.usize(number.saturating_sub(3)..number)).collect(),
+        };
+        let parents = String::from_iter(parents.iter().map(|&it| format!(" -p {}", commits[it])));
+        let id = origin.git_at(rng.u64(..4), &format!("commit-tree {tree} -m {number}{parents}"));
+        origin.git(&format!("branch of-{id} {id}"));
+        commits.push(id);
+    }
+    commits
+}
+
+#[test]
+fn what_a_farm_says_that_a_commit_contains_is_what_git_says() {
+    let mut answers = BTreeSet::new();
+    for seed in 0..12 {
+        let (mut rng, origin) = (fastrand::Rng::with_seed(seed), Repository::new());
+        let commits = random_history(&origin, &mut rng);
+        let ancestors = commits.iter().map(|id| (&**id, origin.git(&format!("rev-list {id}"))));
+        let ancestors = BTreeMap::from_iter(ancestors);
+        let by_git = |commit: &str, other: &str| ancestors[commit].contains(other);
+
+        let (database, (build, packed)) = (TestDatabase::sqlite(), fake::build("any"));
+        let farm = Database::open(&database.location()).unwrap();
+        farm.store_build("ci", &build, std::io::Cursor::new(packed)).unwrap();
+        let by_farm = |commit: &str, other: &str| farm.contains("pretend", commit, other).unwrap();
+        let job = |_| (&commits[rng.usize(..15)], [1, 1, 1, 2, 3, 99][rng.usize(..6)]);
+        let mut head: Option<String> = None;
+        for (commit, depth) in (0..10).map(job).chain([(&commits[15], 99)]) {
+            let clone = Repository::with_remote(&origin);
+            clone.git(&format!("fetch --depth {depth} origin of-{commit}"));
+            clone.git("checkout FETCH_HEAD");
+            let source = clone.read(Some("main"), None).unwrap().unwrap();
+            let source = Some(Source { is_standing: head.is_none(), ..source });
+            let (priority, plain) = (Priority::Background, fake::submission("any", "0..1"));
+            farm.submit("ci", &Submission { source, priority, ..plain }).unwrap();
+
+            for (one, other) in commits.iter().flat_map(|a| commits.iter().map(move |b| (a, b))) {
+                let answer = by_farm(one, other);
+                answers.insert(answer);
+                match answer {
+                    Some(answer) => assert_eq!(answer, by_git(one, other), "seed {seed}"),
+                    None => assert!(depth < 99 || !by_git(commit, one), "seed {seed}: no answer"),
+                }
+            }
+            let new = farm.overview().unwrap().branches.remove(0).head.unwrap().id;
+            let old = head.replace(new.clone()).unwrap_or(new.clone());
+            for other in [&old, commit].into_iter().filter(|it| **it != new) {
+                assert_ne!(by_farm(other, &new), Some(true), "seed {seed}: the head is behind");
+            }
+        }
+        assert_eq!(head.as_ref(), commits.last(), "seed {seed}");
+    }
+    assert_eq!(answers, [None, Some(false), Some(true)].into());
+}
