@@ -50,6 +50,11 @@ impl Replica {
         self.protocol.is_never_frozen()
     }
 
+    /// What to keep for [`Config::ended_lineages`], or `None` to keep what was kept before.
+    pub fn ended_lineages(&self) -> Option<impl Iterator<Item = crate::LineageId> + Clone> {
+        self.protocol.ended_lineages()
+    }
+
     /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
     pub fn status(&self) -> String {
         self.protocol.describe()
@@ -66,7 +71,7 @@ impl Replica {
         self.gateway.has_stopped()
     }
 
-    /// Any storage error ends the process. After a failed write or sync, what memory believes about
+    /// Ends the process for a storage error. After a failed write or sync, what memory believes about
     /// the disk cannot be trusted, and the chain is better off without this node until it recovers.
     pub fn stop(host: &mut dyn Host, error: &StorageError) {
         if let StorageError::Damaged(_) = error {
@@ -143,6 +148,7 @@ impl Replica {
                     io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
                     protocol.tick(io);
                     protocol.mend(io)?;
+                    protocol.check_manifest()?;
                     gateway.tick(io, protocol);
                 }
                 Timer::Proposer => protocol.proposer_timer(io),

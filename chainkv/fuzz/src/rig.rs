@@ -4,8 +4,8 @@ use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, LineageId, Message, NODES, Replica, Secrets, Settings};
 use reprise_host::{
-    ConnId, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node, NodeId, Span,
-    TimerId, WallTime,
+    ConnId, CutOff, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node,
+    NodeId, Span, TimerId, WallTime,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -27,7 +27,9 @@ pub(crate) struct World {
     /// The node whose handler is running.
     node: usize,
     now: Span,
+    clocks_ahead: [Span; NODES],
     draws: u64,
+    settings: Settings,
     pub(crate) disks: [Arc<Memory>; NODES],
     timers: BTreeMap<(usize, u8), Span>,
     pending: VecDeque<(usize, Pending)>,
@@ -37,6 +39,9 @@ pub(crate) struct World {
     lineage: LineageId,
     is_short_of_unsent_room: bool,
     longest_message: usize,
+    /// How long a process stays down after an exit. Without it, an exit is a panic.
+    restart_after: Option<Span>,
+    restarts_at: [Option<Span>; NODES],
     /// One message of each kind that has been sent.
     pub(crate) samples: BTreeMap<u8, Vec<u8>>,
 }
@@ -51,6 +56,9 @@ struct Client {
     node: usize,
     peer: Option<NodeId>,
     output: Vec<u8>,
+    received_at: Span,
+    waits_since: Option<Span>,
+    cut_off_for: Option<CutOff>,
     is_watched: bool,
     is_paused: bool,
     is_closed: bool,
@@ -67,6 +75,8 @@ pub fn config(node: usize, settings: Settings) -> Config {
     Config {
         node,
         cluster,
+        place: 0,
+        ended_lineages: Vec::new(),
         settings,
         never_frozen: true,
         secrets,
@@ -80,12 +90,26 @@ impl Rig {
         // Processes that follow others must not draw the same boot IDs.
         let files = disks.iter().flat_map(|disk| disk.files().into_values());
         let draws = files.map(|bytes| xxhash_rust::xxh3::xxh3_64(&bytes) >> 32).sum();
-        let mut world = World { disks, draws, ..World::default() };
+        let mut world = World { disks, draws, settings, ..World::default() };
         let boot = |node| {
             world.node = node;
             Replica::try_boot(&mut world, config(node, settings))
         };
         Ok(Rig { replicas: (0..NODES).map(boot).collect::<Result<_, _>>()?, world })
+    }
+
+    /// From now on, starts each process that exits again after this long.
+    pub fn supervise(&mut self, restart_after: Span) {
+        self.world.restart_after = Some(restart_after);
+    }
+
+    /// Replaces a node's process with one on this disk.
+    pub fn restart(&mut self, node: usize, disk: Arc<Memory>) {
+        let world = &mut self.world;
+        (world.node, world.disks[node], world.restarts_at[node]) = (node, disk, None);
+        world.end_process();
+        let config = config(node, world.settings);
+        self.replicas[node] = Replica::boot(world, config).expect("it boots");
     }
 
     /// How often handlers, and not jobs, have read a disk since this was last asked.
@@ -150,12 +174,20 @@ impl Rig {
 
     /// Returns whether the node took the bytes, which it does unless it has paused or closed.
     pub fn send(&mut self, conn: ConnId, bytes: &[u8]) -> bool {
-        let client = self.world.client(conn);
+        let (now, client) = (self.world.now, self.world.client(conn));
         let (node, is_read) = (client.node, !client.is_paused && !client.is_closed);
         if is_read {
+            (client.received_at, client.waits_since) = (now, None);
             self.handle(node, Event::Received { conn, bytes });
         }
         is_read
+    }
+
+    /// The same, but the node gets to the bytes only after it has attended to other things for so long.
+    pub fn send_unnoticed(&mut self, conn: ConnId, bytes: &[u8], span: Span) -> bool {
+        self.world.client(conn).waits_since = Some(self.world.now);
+        self.wait(span);
+        self.send(conn, bytes)
     }
 
     /// Takes what the node has written.
@@ -190,6 +222,12 @@ impl Rig {
             let node = self.world.client(conn).node;
             self.handle(node, Event::Closed(conn));
         }
+    }
+
+    /// Ends it as the host does.
+    pub fn cut_off_client(&mut self, conn: ConnId, why: CutOff) {
+        self.world.client(conn).cut_off_for = Some(why);
+        self.leave(conn);
     }
 
     /// One sample from node 0's metrics.
@@ -234,6 +272,18 @@ impl Rig {
         self.world.is_short_of_unsent_room = is_crowded;
     }
 
+    /// Sets how far a node's wall clock is ahead.
+    pub fn set_clock_ahead(&mut self, node: usize, by: Span) {
+        self.world.clocks_ahead[node] = by;
+    }
+
+    /// Lets time pass in which no node runs.
+    pub fn pause(&mut self, span: Span) {
+        let now = self.world.now + span;
+        self.world.timers.values_mut().for_each(|due| *due = now.max(*due));
+        self.world.now = now;
+    }
+
     /// Lets time pass.
     pub fn wait(&mut self, span: Span) {
         let end = self.world.now + span;
@@ -242,6 +292,11 @@ impl Rig {
             self.world.timers.remove(&(node, timer));
             self.world.now = due;
             self.handle(node, Event::Timer(TimerId(timer)));
+            for node in 0..NODES {
+                if self.world.restarts_at[node].is_some_and(|at| at <= due) {
+                    self.restart(node, self.world.disks[node].clone());
+                }
+            }
         }
         self.world.now = end;
     }
@@ -258,6 +313,7 @@ impl Rig {
         while let Some((node, pending)) = world.pending.pop_front() {
             world.node = node;
             match pending {
+                _ if world.restarts_at[node].is_some() => {}
                 Pending::Message(from, ref bytes) => {
                     replicas[node].handle(world, Event::Message { from, bytes })
                 }
@@ -268,6 +324,12 @@ impl Rig {
 }
 
 impl World {
+    fn end_process(&mut self) {
+        let node = self.node;
+        self.timers.retain(|timer, _| timer.0 != node);
+        self.clients.iter_mut().filter(|it| it.node == node).for_each(|it| it.is_closed = true);
+    }
+
     fn client(&mut self, conn: ConnId) -> &mut Client {
         &mut self.clients[conn.0 as usize]
     }
@@ -279,7 +341,7 @@ impl Host for World {
     }
 
     fn wall_time(&mut self) -> WallTime {
-        WallTime(self.now.as_micros() as i64)
+        WallTime((self.now + self.clocks_ahead[self.node]).as_micros() as i64)
     }
 
     fn random(&mut self) -> u64 {
@@ -347,7 +409,9 @@ impl Host for World {
     }
 
     fn exit(&mut self, reason: fmt::Arguments<'_>) {
-        panic!("node {} exits: {reason}", self.node);
+        let Some(down) = self.restart_after else { panic!("node {} exits: {reason}", self.node) };
+        self.restarts_at[self.node] = Some(self.now + down);
+        self.end_process();
     }
 
     fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
@@ -374,6 +438,15 @@ impl Host for World {
 
     fn is_silent(&mut self, _: ConnId) -> bool {
         false
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        let (now, client) = (self.now, self.client(conn));
+        client.waits_since.unwrap_or(now).saturating_sub(client.received_at)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.client(conn).cut_off_for
     }
 
     fn is_delivering(&mut self) -> bool {

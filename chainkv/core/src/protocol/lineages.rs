@@ -3,11 +3,12 @@
 //! up its data and exits, so that no vote, route or session survives.
 
 use super::Protocol;
+use super::catch_up::Fetched;
 use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Status};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -42,6 +43,16 @@ struct Claim {
 impl Protocol {
     pub(crate) fn lineage(&self) -> &Lineage {
         self.store.log.lineage()
+    }
+
+    /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
+    pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
+        let ancestors = self.lineage().ancestors.iter().map(|it| it.id);
+        self.voted_in.map(|_| ancestors.filter(|&id| id != LineageId::default()))
+    }
+
+    pub(super) fn lacks_recovery(&self) -> bool {
+        self.voted_in.is_none() && self.store.config.ended_lineages.contains(&self.lineage().id)
     }
 
     /// The peers that have been heard from lately, of any lineage.
@@ -135,10 +146,7 @@ impl Protocol {
             self.catch_up.stop();
             self.catch_up.snapshot.discard(io);
         } else if may_give_up {
-            sometimes!(io.host, "lineage.data_given_up");
-            if let Err(error) = self.store.mark_successor(&*io.host.disk(), *other) {
-                warning!(io.host, "the lineage to go on in could not be saved: {error}");
-            }
+            self.name_successor(io, *other);
             let (ours, theirs) = (self.lineage().id, other.id);
             return Err(StorageError::Superseded(format!(
                 "this node's data is of lineage {ours}, but the cluster has gone on in {theirs}"
@@ -256,14 +264,65 @@ impl Protocol {
         emit!(io.host, CheckEvent::LineageFollowed);
         let promised = self.store.log.promised();
         let is_engaged = self.membership.is_some() || self.reconfiguration.is_under_way();
-        if is_engaged && promised != lineage.epoch {
+        // Otherwise `has_confirmed` would take this node for one that helped to begin the lineage it leaves.
+        let would_return = promised == self.lineage().epoch && self.lineage().is_child_of(&lineage);
+        if (is_engaged || would_return) && promised != lineage.epoch {
             self.promise(io, Epoch { counter: promised.counter + 1, proposer: self.me.boot });
         }
         if self.membership.is_none() {
-            self.processes = Default::default();
+            // Later epochs of the old lineage mean nothing in the new one.
+            self.processes = Processes::knowing(self.processes.places.up_to(lineage.epoch));
+            self.store.log.note_places(self.processes.places);
         }
         self.catch_up.stop();
         self.enter_lineage(io, lineage);
+    }
+
+    /// The process must end next, as superseded.
+    fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
+        sometimes!(io.host, "lineage.data_given_up");
+        if let Err(error) = self.store.mark_successor(&*io.host.disk(), successor) {
+            warning!(io.host, "the lineage to go on in could not be saved: {error}");
+        }
+    }
+
+    /// Whether this node followed its lineage in place, with a log that only ranks below the fork. That
+    /// need not be a prefix, and an earlier lineage may have committed what it has beyond one.
+    fn may_hold_lost_writes(&self) -> bool {
+        self.lineage().may_have_dropped(self.store.log.last()) && self.store.has_had_clients()
+    }
+
+    pub(super) fn set_aside_before_cut(
+        &self,
+        io: &mut Io<'_>,
+        fetched: &Fetched,
+    ) -> Result<(), StorageError> {
+        if self.may_hold_lost_writes() && fetched.replaces_requests_of(&self.store) {
+            return Err(self.set_lost_writes_aside(io));
+        }
+        Ok(())
+    }
+
+    /// A snapshot does not show what it replaces. Only while a chain serves is a mere doubt worth a
+    /// blank disk, since otherwise disks that were rolled back would leave no quorum.
+    pub(super) fn set_aside_before_snapshot(
+        &self,
+        io: &mut Io<'_>,
+        snapshot: Position,
+    ) -> Result<(), StorageError> {
+        if self.may_hold_lost_writes()
+            && !self.store.log.is_blank()
+            && !self.store.reaches(snapshot)
+            && self.knows_sound_chain(io.host.now())
+        {
+            return Err(self.set_lost_writes_aside(io));
+        }
+        Ok(())
+    }
+
+    fn set_lost_writes_aside(&self, io: &mut Io<'_>) -> StorageError {
+        self.name_successor(io, *self.lineage());
+        StorageError::Superseded("this node's log may hold writes that a recovery lacked".into())
     }
 
     /// The log takes the lineage to the disk no later than any entry of it.

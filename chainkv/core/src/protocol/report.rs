@@ -66,8 +66,8 @@ impl Protocol {
         let role = Role::ALL.into_iter().find(|&(role, _)| self.has_role(role));
         let chain = self.membership.as_ref().map(|member| member.chain.to_string());
         let tail = self.membership.as_ref().filter(|member| member.downstream.is_none());
-        let has_lease = tail.is_some_and(|tail| tail.lease.refusal().is_none());
         let now = self.health.ticked_at();
+        let has_lease = tail.is_some_and(|tail| tail.lease.lasts_until(now));
         let (rebuild_bytes, rebuild_total_bytes) = self.catch_up.snapshot.progress();
         let peers = self.health.peers.heard(now).map(|(node, peer)| (node, peer.slow));
         let slow = peers.chain([(self.me.node, self.health.slow())]);
@@ -94,6 +94,7 @@ impl Protocol {
             ("chain", chain.unwrap_or_else(|| "none".into())),
             ("voter", flag(self.voted_in.is_some())),
             ("blank", flag(log.is_blank())),
+            ("backup", flag(store.is_backup())),
             ("lease", flag(has_lease)),
             ("never_frozen", flag(self.is_never_frozen())),
             ("promised", format!("{:?}", log.promised())),
@@ -112,7 +113,7 @@ impl Protocol {
             ("round_trip_ms", delays.round_trip_ms.to_string()),
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
-            ("damage_found", flag(is_mending || store.scrub.damage.is_some())),
+            ("damage_found", flag(is_mending || store.damage.is_some())),
             ("scrubbed_bytes", store.scrub.bytes_read.to_string()),
             ("keys_estimate", store.keys_estimate().to_string()),
             ("state_bytes", store.state_bytes().to_string()),

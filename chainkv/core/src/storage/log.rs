@@ -1,11 +1,12 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
-use super::segments::{self, Follows, LogFiles, LogRange, Place, ReadError, Segment, Segments};
+use super::segments::{self, Follows, LogFiles, LogRange, Place, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
-use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
+use crate::processes::Named;
+use crate::{Chain, Command, Entry, Epoch, Lineage, Position, Roster};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -23,6 +24,8 @@ pub(crate) struct Log {
     durable: u64,
     /// Whether something other than new entries is waiting to be written.
     dirty: bool,
+    /// The number of the first batch with the present roster, if that has changed since the boot.
+    roster_batch: u64,
     /// The batch being synced, and the last index that it holds.
     syncing: Option<(Place, u64)>,
     /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
@@ -30,6 +33,10 @@ pub(crate) struct Log {
     pub(super) awaits_snapshot: bool,
     /// The numbers of the oldest segments, while an IO task is reading them. Only peers need those.
     pub(crate) unread: Option<Vec<u64>>,
+    /// The entries up to this index may be in a damaged file that cannot be trimmed yet.
+    pub(crate) unsound_to: u64,
+    /// Whether the next batch must begin a file, because the last may be damaged.
+    is_segment_closed: bool,
 }
 
 /// What replaying the batches gives.
@@ -46,6 +53,7 @@ struct Contents {
     starts: Vec<Position>,
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
+    roster: Roster,
 }
 
 impl Contents {
@@ -102,6 +110,7 @@ impl Contents {
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
+        self.roster = batch.roster.unwrap_or(self.roster);
         let follows = if self.contains(batch.after) {
             self.truncate(batch.after);
             Follows::Log
@@ -137,9 +146,12 @@ impl Log {
             contents,
             durable,
             dirty: false,
+            roster_batch: 0,
             syncing: None,
             awaits_snapshot: false,
             unread: None,
+            unsound_to: 0,
+            is_segment_closed: false,
         })
     }
 
@@ -150,8 +162,8 @@ impl Log {
     ) -> Result<Log, StorageError> {
         let disk = host.disk();
         match Log::read(&disk, host, &numbers, u64::MAX) {
-            Err(StorageError::Damaged(what)) => {
-                warning!(host, "removing checkpointed log, because {what}");
+            Err(error) if error.is_damage() => {
+                warning!(host, "removing checkpointed log, because of {error}");
                 segments::remove_all(&*disk, &numbers)?;
                 Log::read(&disk, host, &[], 0)
             }
@@ -188,14 +200,14 @@ impl Log {
             match Log::read(disk, instruments, &numbers[first..], checkpoint) {
                 Ok(log) if first == 0 || reaches(&log) => return Ok((log, first)),
                 Ok(_) => untried.end = first,
-                Err(StorageError::Damaged(what)) => {
-                    (untried.start, damage) = (first + 1, Some(what))
+                Err(error) if error.is_damage() => {
+                    (untried.start, damage) = (first + 1, Some(error))
                 }
                 Err(error) => return Err(error),
             }
             first = match damage {
                 None => first.saturating_sub(numbers.len() - first),
-                Some(what) if untried.is_empty() => return Err(StorageError::Damaged(what)),
+                Some(error) if untried.is_empty() => return Err(error),
                 Some(_) => untried.start.midpoint(untried.end),
             };
         }
@@ -232,6 +244,14 @@ impl Log {
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
+    }
+
+    pub(crate) fn roster(&self) -> &Roster {
+        &self.contents.roster
+    }
+
+    pub(crate) fn is_roster_durable(&self) -> bool {
+        self.roster_batch + u64::from(self.syncing.is_some()) <= self.contents.batch_number
     }
 
     pub(crate) fn promised(&self) -> Epoch {
@@ -305,16 +325,25 @@ impl Log {
         self.segments.files_after(checkpoint)
     }
 
-    /// What came of reading a range, or `None` if the log was trimmed meanwhile.
-    pub(crate) fn unless_trimmed<T>(
-        &self,
-        read: Result<T, ReadError>,
-    ) -> Result<Option<T>, StorageError> {
-        match read {
-            Ok(value) => Ok(Some(value)),
-            Err(ReadError::Missing(segment)) => self.segments.check_trimmed(segment).map(|()| None),
-            Err(ReadError::Storage(error)) => Err(error),
-        }
+    /// As [`Log::range`], for entries that are not applied yet.
+    pub(crate) fn durable_in_memory(&self, after: u64, limit: u64) -> Vec<Entry> {
+        let durable = self.unapplied_after(after).take((self.durable - after) as usize);
+        let within = durable.scan(0, |weight, entry| {
+            let has_room = *weight < limit;
+            *weight += entry.weight();
+            has_room.then(|| entry.clone())
+        });
+        within.collect()
+    }
+
+    /// The index up to which the log must be trimmed to be rid of this segment, if it can be.
+    pub(super) fn base_without(&self, segment: u64) -> Option<u64> {
+        self.segments.base_without(segment)
+    }
+
+    /// Goes on in a new file at once, so that the promise is in a sound one too.
+    pub(super) fn close_segment(&mut self) {
+        (self.is_segment_closed, self.dirty) = (true, true);
     }
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
@@ -330,6 +359,23 @@ impl Log {
 
     pub(super) fn set_blank(&mut self) {
         self.contents.blank = true;
+        self.dirty = true;
+    }
+
+    /// Records that the next entry is the START of a chain that has this directory.
+    pub(crate) fn join(&mut self, epoch: Epoch, place: u64) {
+        self.set_roster(Roster { joined: Some((epoch, place)), ..*self.roster() });
+    }
+
+    /// Costs a sync only if some node has changed its place.
+    pub(crate) fn note_places(&mut self, places: Named) {
+        if !self.roster().places.has_same_replacements(&places) {
+            self.set_roster(Roster { places, ..*self.roster() });
+        }
+    }
+
+    fn set_roster(&mut self, roster: Roster) {
+        (self.contents.roster, self.roster_batch) = (roster, self.contents.batch_number + 1);
         self.dirty = true;
     }
 
@@ -366,11 +412,14 @@ impl Log {
     }
 
     /// Starts to make every change durable, unless a sync is under way.
-    pub(super) fn flush(&mut self, host: &mut dyn Host, segment_bytes: u64) {
+    pub(super) fn flush(&mut self, host: &mut dyn Host, mut segment_bytes: u64) {
         if self.is_syncing() || self.is_settled() {
             return;
         }
         let after = self.last_position();
+        if core::mem::take(&mut self.is_segment_closed) {
+            (self.unsound_to, segment_bytes) = (after.index, 1);
+        }
         let contents = &mut self.contents;
         let waiting = (contents.last.index - after.index) as usize;
         let unapplied = contents.unapplied.make_contiguous();
@@ -382,8 +431,9 @@ impl Log {
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
-        let batch = Batch { number, promised, lineage: contents.lineage, blank, after, entries };
-        let place = self.segments.write(host, &batch, segment_bytes);
+        let (lineage, roster) = (contents.lineage, Some(contents.roster));
+        let batch = Batch { number, promised, lineage, blank, after, entries, roster };
+        let place = self.segments.write(host, batch, number == self.roster_batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;
     }

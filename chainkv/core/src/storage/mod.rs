@@ -33,6 +33,7 @@ mod summary;
 mod superseded;
 mod table;
 mod trial;
+mod unsound_log;
 mod values;
 mod version;
 
@@ -59,6 +60,7 @@ pub use version::DISK_VERSION;
 
 use crate::engine::{FileId, StorageError, View};
 use crate::{Chain, Config, Entry, Position, command};
+use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use count::Counts;
@@ -81,6 +83,8 @@ pub(crate) struct Store {
     pub(crate) is_restored: bool,
     /// Whether an IO task is recording that.
     is_marking: bool,
+    /// Where the log ended, if the data was picked by restoring a backup.
+    restored_to: Option<Position>,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -101,6 +105,10 @@ pub(crate) struct Store {
     pub(crate) found_incoming: Incoming,
     loans: Loans,
     pub(crate) scrub: Scrub,
+    /// The first damage that a job has met in the present state or log.
+    pub(crate) damage: Option<String>,
+    /// Whether not even an empty manifest fitted beside damaged files. Nothing may be written then.
+    pub(crate) lacks_manifest: bool,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.
     deleted: Option<Table>,
     /// Jobs that hold a view of the engine, or must end for some other reason before a snapshot is installed.
@@ -150,6 +158,17 @@ impl Store {
     pub(crate) fn has_had_clients(&self) -> bool {
         let mut unapplied = self.log.unapplied_after(self.applied().index);
         self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
+    }
+
+    /// How many entries the log has from the first START on that is not known to have committed.
+    pub(crate) fn open_entries(&self) -> u64 {
+        let uncommitted = self.log.unapplied_after(self.committed);
+        uncommitted.skip_while(|entry| !matches!(entry, Entry::Start(_))).count() as u64
+    }
+
+    /// Whether the data is just what was restored from a backup.
+    pub(crate) fn is_backup(&self) -> bool {
+        self.restored_to == Some(self.log.last())
     }
 
     /// Makes the data count as restored, once an IO task has made that durable.

@@ -39,7 +39,7 @@ fn unite(lab: &mut Lab, kept: usize) {
 }
 
 /// What a scratch cluster reads from the files that a machine has set aside, by the documented steps.
-fn read_superseded(lab: &Lab, machine: usize) -> String {
+pub fn read_superseded(lab: &Lab, machine: usize) -> String {
     let files = lab.disk(machine).files().into_iter();
     let files =
         files.filter_map(|(name, bytes)| Some((name.strip_prefix("superseded.0.")?.into(), bytes)));
@@ -251,4 +251,19 @@ fn a_replaced_process_that_is_needed_is_named_and_a_restart_ends_the_wait() {
     assert_waits(&mut lab, &[0], "replaced_process n4");
     lab.start(&[4]);
     lab.await_chain(&ALL);
+}
+
+/// A lineage remembers eight ancestors.
+#[test]
+#[should_panic(expected = "says split")]
+fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    lab.kill(&[4]);
+    for _ in 0..10 {
+        lab.start(&ALL[..4]);
+        lab.recover(&ALL[..4]);
+    }
+    lab.start(&[4]);
+    assert_waits(&mut lab, &ALL, "none");
 }

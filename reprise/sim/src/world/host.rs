@@ -11,8 +11,8 @@ use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Observation, Rng, afterlife};
 use reprise_host::{
-    ConnId, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, Machine, NodeId, Party,
-    Site, SocketId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, Machine, NodeId,
+    Party, Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
@@ -359,12 +359,19 @@ impl Host for Context<'_, '_> {
         self.own_client(conn).is_some_and(|conn| self.world.is_silent(conn))
     }
 
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.own_client(conn).map_or(Span::ZERO, |conn| self.world.silent_for(conn))
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.world.why_cut_off(conn.0)
+    }
+
     fn is_delivering(&mut self) -> bool {
         self.world.is_delivering(self.node)
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {
-        self.world.machine(self.node).runs_a_kernel = true;
         Some(self)
     }
 
@@ -457,11 +464,6 @@ impl Host for Context<'_, '_> {
             self.world.machine(self.node).has_exited = true;
             self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
-        }
-        // An emulated kernel has its own stacks to leave, and a tool is asked afterwards how it did.
-        let machine = self.world.machine(self.node);
-        if !machine.runs_a_kernel && machine.tool_for.is_none() {
-            afterlife::leave();
         }
     }
 }

@@ -25,6 +25,10 @@ pub(super) struct Clog {
 }
 
 impl Clog {
+    pub(super) fn restart(&mut self, now: Instant) {
+        (self.since, self.checked_at) = (now, now);
+    }
+
     /// The clog that this much unsent output makes, if any.
     pub(super) fn check(
         earlier: Option<Clog>,

@@ -14,7 +14,8 @@ pub(super) use sender::Sender;
 use super::health::Health;
 use super::timeouts::{CAUGHT_UP_FOR, REPEAT_WAIT_MAX, SOURCE_TIMEOUT, TICK};
 use crate::constants::CHUNKS_MAX;
-use crate::io::{Io, info};
+use crate::engine::StorageError;
+use crate::io::{Io, info, warning};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::Store;
 use crate::{CheckEvent, Entry, Message, Position};
@@ -74,6 +75,15 @@ pub(super) struct Fetched {
 }
 
 impl Fetched {
+    /// Whether taking these entries would cut more than STARTs off the log of `store`.
+    pub(super) fn replaces_requests_of(&self, store: &Store) -> bool {
+        let is_request = |entry: &Entry| !matches!(entry, Entry::Start(_));
+        self.last_position > store.log.last()
+            && first_contradiction(store, self.after, &self.entries).is_some_and(|index| {
+                index > store.committed() && store.log.unapplied_after(index - 1).any(is_request)
+            })
+    }
+
     /// With the entries of `next` too, if they follow its own.
     fn joined(mut self, next: Fetched) -> Fetched {
         if Entry::end_of(&self.entries, self.after) == next.after {
@@ -105,6 +115,14 @@ impl CatchUp {
     pub(super) fn stop(&mut self) {
         (self.source, self.wants_more, self.caught_up_at) = (None, false, None);
         self.rate.end_period();
+    }
+
+    /// What was received of a snapshot has been damaged since. This node's own data is not to blame.
+    pub(super) fn begin_again(&mut self, io: &mut Io<'_>, damage: &StorageError) {
+        warning!(io.host, "discarding the copy of a snapshot, because of {damage}");
+        self.stop();
+        self.snapshot.pause();
+        self.snapshot.discard(io);
     }
 
     fn is_copying_snapshot(&self) -> bool {
@@ -405,15 +423,21 @@ fn can_take_more(store: &Store, need: Need) -> bool {
 /// can rank above ours if it has a START that never committed, and we have yet to copy the later START
 /// that committed our entries.
 fn is_dead_end(store: &Store, after: Position, entries: &[Entry], committed: u64) -> bool {
+    first_contradiction(store, after, entries)
+        .is_some_and(|index| index <= store.committed() && index > committed)
+}
+
+/// The first index at which this part of a log has another entry than ours.
+fn first_contradiction(store: &Store, after: Position, entries: &[Entry]) -> Option<u64> {
     let positions = entries.iter().scan(after, |last, entry| {
         *last = entry.position_after(*last);
         Some(*last)
     });
     core::iter::once(after)
         .chain(positions)
-        .take_while(|theirs| theirs.index <= store.committed())
+        .take_while(|theirs| theirs.index <= store.log.last().index)
         .find(|&theirs| store.log.position(theirs.index).is_some_and(|ours| ours != theirs))
-        .is_some_and(|theirs| theirs.index > committed)
+        .map(|theirs| theirs.index)
 }
 
 /// Adds part of a more advanced log to ours, and gives the index at which that part ends.
