@@ -30,7 +30,7 @@ No acknowledged write, commit or result was lost under load and faults, and no c
 | T31, T53, T56 | tester-38, tester-22 and SIM-6 |
 | E2 and E4, E40 | executables-18, and review-222 and review-223 |
 
-Those that are still open are [known issues](../../docs/known-issues.md). Eight promises were not checked: 100 million transfer IDs (S15), the store's rate (S64), 12 TB (S65),
+Those that are still open are [known issues](../../README.md#known-issues). Eight promises were not checked: 100 million transfer IDs (S15), the store's rate (S64), 12 TB (S65),
 1,000 workers (F51), the recipes for other platforms (F52), a second real machine (T62), and the figures of speed and cost (T88 and E45).
 
 "Held" means that the check saw no violation, mostly in one run. S14, S20, S24, S25, S31, S43, T1, T40, T82 and E24 count as held although an open bug bears on them. Their rows say so.
