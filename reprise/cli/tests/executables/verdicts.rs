@@ -359,7 +359,8 @@ fn a_seed_keeps_its_trace_with_no_limit_on_the_stack() {
 
 #[test]
 fn a_clients_subshell_may_die_of_sigpipe() {
-    let script = "while :; do (while echo x; do sleep 0.02; done >/dev/tcp/10.0.0.1/5000); sleep 0.1; done";
+    let script =
+        "while :; do (while echo x; do sleep 0.02; done >/dev/tcp/10.0.0.1/5000); sleep 0.1; done";
     let client = format!("[[client]]\nprogram = 'bash'\nargs = {}\n", json!(["-c", script]));
     let workdir = system(&(machine("node", &["server"]) + &client), CRASHES);
     run(&workdir, 0, "hunt --seeds 0..4 --jobs 1 --no-shrink --properties client_exit");
