@@ -34,7 +34,7 @@ pub struct Moment {
 pub struct Call {
     /// What it asks for.
     pub verb: Verb,
-    /// Whether it has not ended, and its client has neither restarted nor used its ID again.
+    /// Whether it has not ended, and its process has neither restarted nor used its ID again.
     pub is_open: bool,
     pub(crate) client: Word,
     /// How often the client had been restarted, and which of its processes made the call.
@@ -42,6 +42,8 @@ pub struct Call {
     pub(crate) session: u32,
     pub(crate) began: Moment,
     pub(crate) ended: Option<Moment>,
+    /// How long before time zero it really ended.
+    pub(crate) backdated_by: Span,
     arguments: Range<usize>,
     output: Option<Range<usize>>,
 }
@@ -152,8 +154,8 @@ impl History {
             owner.latest.insert(id, number);
             owner.latest_of.insert((process, id), number);
             // An ID that is used again gives up on the earlier call, whose outcome stays unknown.
-            if let Some(latest) = latest {
-                self.calls[latest].is_open = false;
+            if let Some(own) = own {
+                self.calls[own].is_open = false;
             }
             self.calls.push(Call {
                 verb,
@@ -163,6 +165,7 @@ impl History {
                 session: own.map_or(number as u32, |it| self.calls[it].session),
                 began: moment,
                 ended: None,
+                backdated_by: Span::ZERO,
                 arguments: range,
                 output: None,
             });
@@ -180,6 +183,12 @@ impl History {
         client.life += 1;
         client.latest_of.clear();
         client.latest.drain().for_each(|(_, call)| self.calls[call].is_open = false);
+    }
+
+    /// Says how long before time zero a call ended, if the clock had yet to start when it was
+    /// recorded. That keeps it out of the windows of loss of early faults.
+    pub fn backdate(&mut self, call: CallId, by: Span) {
+        self.calls[call].backdated_by = by;
     }
 
     /// What it is checked against.

@@ -19,6 +19,10 @@ struct Reader {
     items: IndexMap<WriteId, CallId, FxBuildHasher>,
     /// Its last call that brought nothing.
     caught_up: Option<CallId>,
+    /// When its first call began.
+    started: Option<Moment>,
+    /// The items that first came after a call that brought nothing, each with the last such call.
+    awaited: Vec<(WriteId, CallId)>,
 }
 
 /// An item that is surely in a log.
@@ -53,6 +57,7 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
                 log.check_readers_agree(run)?;
                 log.check_watches_fit(run)?;
             }
+            log.check_nothing_is_late(run, is_ordered)?;
         }
     }
     let mut readers = logs.values().flat_map(|log| log.readers.values());
@@ -77,22 +82,26 @@ fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
     for (call, _) in history.calls.iter().enumerate().filter(|it| it.1.verb == Verb::Watch) {
         let reader =
             logs.entry(run.subject(call)).or_default().readers.entry(name(call)).or_default();
+        reader.started.get_or_insert(run.began(call));
         // Once a watch has succeeded, a later one only resumes it.
         reader.watch = reader.watch.filter(|&it| history.calls[it].succeeded()).or(Some(call));
     }
     let mut polls = Vec::from_iter(run.calls(Verb::Poll));
     polls.sort_by_key(|&call| history.calls[call].ended);
+    let mut got_for_good = FxHashMap::default();
     for call in polls {
         let log = logs.entry(run.subject(call)).or_default();
+        let reader = log.readers.entry(name(call)).or_default();
+        reader.started = reader.started.into_iter().chain([run.began(call)]).min();
         if history.output(call).is_empty() && run.confirmed[call].is_some() {
-            log.readers.entry(name(call)).or_default().caught_up = Some(call);
+            reader.caught_up = Some(call);
         }
         for &item in history.output(call) {
             let item = run.source(call, run.subject(call), item)?;
             log.note(run, item, call);
-            let items = &mut log.readers.entry(name(call)).or_default().items;
-            if let Some(&first) =
-                items.get(&item).filter(|&&it| at_most_once && run.confirmed[it].is_some())
+            if at_most_once
+                && run.confirmed[call].is_some()
+                && let Some(first) = got_for_good.insert((name(call), item), call)
             {
                 let summary = format!("One reader got `{}` twice.", run.value(item));
                 return Err(run.anomaly(
@@ -101,7 +110,10 @@ fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
                     [run.writer(item), first, call],
                 ));
             }
-            items.entry(item).or_insert(call);
+            let reader = log.readers.entry(name(call)).or_default();
+            if *reader.items.entry(item).or_insert(call) == call {
+                reader.awaited.extend(reader.caught_up.map(|empty| (item, empty)));
+            }
         }
     }
     for Log { items, readers } in logs.values_mut() {
@@ -271,6 +283,30 @@ impl Log {
             }
         }
         Ok(has_final_read)
+    }
+
+    /// No call may bring nothing while an item is overdue, even if that comes in the end. An item's
+    /// time does not run before its reader has started.
+    fn check_nothing_is_late(&self, run: &Run, is_ordered: bool) -> Checked {
+        for reader in self.readers.values() {
+            let first_owed = self.first_owed(run, reader);
+            for &(item, empty) in &reader.awaited {
+                let Some((place, _, Item { known, .. })) = self.items.get_full(&item) else {
+                    continue;
+                };
+                let is_owed = place >= first_owed || is_ordered && reader.items[0] < empty;
+                let since = known.0.max(reader.started.expect("it has made calls"));
+                if is_owed && run.converged(since) < run.began(empty) {
+                    let summary = format!(
+                        "A reader got `{}` only after `converge_within` had passed.",
+                        run.value(item)
+                    );
+                    let calls = [run.writer(item), known.1, empty, reader.items[&item]];
+                    return Err(run.anomaly("lost item", summary, calls));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// With no gaps, an item has the same neighbours for every reader.

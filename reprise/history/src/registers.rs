@@ -13,6 +13,8 @@ use crate::run::Run;
 use crate::visibility::{Access, Timeline};
 use rustc_hash::FxHashMap;
 
+pub const NO_READ: &str = "no read succeeded; have clients read what they write";
+
 pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
     let (history, mut versions) = (run.history, Versions::new(run));
     for call in run.confirmed_calls(Verb::Read).chain(run.confirmed_calls(Verb::Swap)) {
@@ -27,7 +29,7 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
             versions.read(call, key, write);
         }
     }
-    require(!versions.accesses.is_empty(), "no read succeeded; have clients read what they write")?;
+    require(!versions.accesses.is_empty(), NO_READ)?;
     let swaps = run.calls(Verb::Swap).filter(|&call| !is_refused_swap(run, call));
     for call in run.calls(Verb::Write).chain(swaps) {
         for step in history.steps(call) {
@@ -49,7 +51,7 @@ pub struct Versions<'a> {
     /// Its nodes are the writes, and then each key's first state.
     order: Graph<CallId>,
     first_states: FxHashMap<Word, usize>,
-    accesses: Vec<Access>,
+    pub accesses: Vec<Access>,
 }
 
 impl<'a> Versions<'a> {
@@ -77,6 +79,11 @@ impl<'a> Versions<'a> {
         self.accesses.push(Access { call, key, is_write: true, node: write });
     }
 
+    /// Notes that a write's own transaction had read an older one.
+    pub fn overwrite(&mut self, older: WriteId, write: WriteId) {
+        self.order.add_edge(older, write, Some(self.run.writer(write)));
+    }
+
     /// Tries each guarantee by itself, so as to name the broken one, and then all together.
     pub fn check(&self, guarantees: &[Guarantee]) -> Checked {
         let (mut timelines, mut tested) = (Vec::new(), Ok(()));
@@ -89,7 +96,8 @@ impl<'a> Versions<'a> {
             };
             let timeline = Timeline::new(self.run, &self.accesses, guarantee);
             self.check_order(std::slice::from_ref(&timeline), name, what)?;
-            tested = tested.and(timeline.check_was_tested(self.run, &self.accesses));
+            let found_nothing = |it: Access| it.node >= self.run.write_count();
+            tested = tested.and(timeline.check_was_tested(self.run, &self.accesses, found_nothing));
             timelines.push(timeline);
         }
         if timelines.len() > 1 {

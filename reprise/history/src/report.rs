@@ -2,7 +2,9 @@
 
 use crate::promises::{LEDGER, LOGS, QUEUES, REGISTERS, SETS, TRANSACTIONS};
 use crate::run::{Faults, Run};
-use crate::{CallId, History, ledger, logs, queues, registers, sets, transactions};
+use crate::{Call, CallId, History, Verb, ledger, logs, queues, registers, sets, transactions};
+
+const LINEARIZABILITY: &str = "linearizability";
 
 /// The result of checking a history. It passes if both lists are empty.
 #[derive(Debug, Default)]
@@ -55,8 +57,24 @@ pub fn require(is_there: bool, reason: &'static str) -> Checked {
 
 impl History {
     /// Checks every stated promise. Linearizability, the default for plain reads and writes, needs
-    /// a search that is not in this crate.
+    /// a search that is not in this crate, and so is reported as unchecked.
     pub fn check(&self, faults: &Faults) -> Report {
+        let mut report = self.check_beside_search(faults);
+        if self.linearizable_calls().next().is_some() {
+            let reason = "this crate has no search for a linearization; promise `registers`, or \
+                          make that search yourself and call `check_beside_search`";
+            report.unchecked.push(Unchecked { property: LINEARIZABILITY, reason });
+        }
+        report
+    }
+
+    fn linearizable_calls(&self) -> impl Iterator<Item = &Call> {
+        let calls = if self.promises.registers.is_none() { &self.calls[..] } else { &[] };
+        calls.iter().filter(|it| matches!(it.verb, Verb::Read | Verb::Write | Verb::Swap))
+    }
+
+    /// As [`check`](Self::check), for a caller that searches for a linearization by itself.
+    pub fn check_beside_search(&self, faults: &Faults) -> Report {
         let (run, promises) = (&Run::new(self, faults), &self.promises);
         let mut report = Report::default();
         let bounded = &mut report.balances_only_bounded;
@@ -76,6 +94,13 @@ impl History {
                 }
                 None => {}
             }
+        }
+        if self.linearizable_calls().any(|it| it.succeeded())
+            && !self.linearizable_calls().any(|it| it.succeeded() && it.verb != Verb::Write)
+        {
+            report
+                .unchecked
+                .push(Unchecked { property: LINEARIZABILITY, reason: registers::NO_READ });
         }
         report
     }

@@ -36,7 +36,8 @@ impl Faults {
     pub fn may_undo(&self, call: &Call, promises: &Promises) -> bool {
         let Some(ended) = call.ended.filter(|_| call.succeeded()) else { return false };
         let is_near = |from: Span, until, within| {
-            from.saturating_sub(ended.at) <= within && call.began.at.saturating_sub(until) <= within
+            (from + call.backdated_by).saturating_sub(ended.at) <= within
+                && call.began.at.saturating_sub(until) <= within
         };
         self.rolled_back.iter().any(|it| is_near(*it.start(), *it.end(), Span::ZERO))
             || promises.may_lose.as_ref().is_some_and(|LossWindow { within, of }| {

@@ -25,6 +25,11 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
     }
     let mut tested = require(!accesses.is_empty(), "no set was read; have a client call `members`");
     accesses.extend(run.confirmed_calls(Verb::Add).map(|call| access(call, true)));
+    let filled = FxHashSet::from_iter(run.calls(Verb::Add).map(|call| run.subject(call)));
+    tested = tested.and(require(
+        accesses.iter().any(|it| !it.is_write && filled.contains(&it.key)),
+        "nothing was added to any set that was read; have clients read the sets that they add to",
+    ));
     for guarantee in Guarantee::sorted(guarantees) {
         let timeline = Timeline::new(run, &accesses, guarantee);
         let name = match guarantee {
@@ -33,7 +38,8 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
             Guarantee::Fresh | Guarantee::Convergence => "lost item",
         };
         check_nothing_is_missing(run, &accesses, &timeline, name)?;
-        tested = tested.and(timeline.check_was_tested(run, &accesses));
+        let found_nothing = |it: Access| !it.is_write && run.history.output(it.call).is_empty();
+        tested = tested.and(timeline.check_was_tested(run, &accesses, found_nothing));
     }
     tested
 }

@@ -56,13 +56,20 @@ impl Timeline {
         self.points.chunk_by(|a, b| a.scope == b.scope)
     }
 
-    /// The guarantee must ask something of some read, and freshness must ask it of a final one.
-    pub fn check_was_tested(&self, run: &Run, accesses: &[Access]) -> Checked {
+    /// The guarantee must ask some read to show a write, and freshness must ask it of a final one.
+    /// A read that `found_nothing` asks nothing of later ones.
+    pub fn check_was_tested(
+        &self,
+        run: &Run,
+        accesses: &[Access],
+        found_nothing: impl Fn(Access) -> bool,
+    ) -> Checked {
+        let asks = |point: &Point| point.binds && !found_nothing(accesses[point.access as usize]);
         let is_final = run.final_reads(accesses.iter().filter(|it| it.is_write).map(|it| it.call));
         let counts = |Access { call, is_write, .. }| {
             !is_write && (self.guarantee != Guarantee::Fresh || is_final(call))
         };
-        let mut bound = self.scopes().flat_map(|it| it.iter().skip_while(|point| !point.binds));
+        let mut bound = self.scopes().flat_map(|it| it.iter().skip_while(|point| !asks(point)));
         let is_tested = bound.any(|point| !point.binds && counts(accesses[point.access as usize]));
         require(is_tested, self.guarantee.untested())
     }
@@ -103,10 +110,12 @@ impl Guarantee {
                 "no session read what it had written; make a session's calls under one ID"
             }
             Guarantee::MonotonicReads => {
-                "no session read anything twice; make a session's calls under one ID"
+                "no session read a key again after it had found something there; make a \
+                 session's calls under one ID"
             }
             Guarantee::Fresh => {
-                "there was no final read; have a client read in the calm, or after the last write"
+                "there was no final read; have a client read what was written, in the calm or \
+                 after the last write"
             }
             Guarantee::Convergence => {
                 "there was no final read; have clients go on reading until `converge_within` after \

@@ -123,6 +123,9 @@ impl LongComputation {
     }
 }
 
+/// Lines that start with this belong to the history.
+pub const HISTORY_PREFIX: &str = "history: ";
+
 /// Where a line was printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stream {

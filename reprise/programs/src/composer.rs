@@ -39,6 +39,7 @@ pub struct Composer {
     first: Option<usize>,
     singleton: Option<usize>,
     last: Option<usize>,
+    has_singleton: bool,
     repeated: Vec<usize>,
     running: Vec<usize>,
     /// How many have started, after the first.
@@ -107,12 +108,19 @@ impl Composer {
         });
         let mut repeated = of_kinds(template, &[Kind::Parallel, Kind::Serial, Kind::Anytime]);
         repeated.retain(|&it| singleton.is_none() || !is_driver(it));
-        Composer { first, singleton, last, repeated, ..Composer::default() }
+        let has_singleton = singleton.is_some();
+        Composer { first, singleton, last, has_singleton, repeated, ..Composer::default() }
     }
 
     /// Whether the first command has yet to end. No fault strikes until it has.
     pub fn is_setting_up(&self) -> bool {
         self.first.is_some() || self.running.iter().any(|&it| command(it).kind == Kind::First)
+    }
+
+    /// The run's template, if it has no last command to judge recovery but has some that go on.
+    pub fn endless_template(&self) -> Option<&'static str> {
+        let repeated = self.repeated.first().filter(|_| self.last.is_none() && !self.has_singleton);
+        repeated.map(|&it| &*command(it).template)
     }
 
     /// A command whose verdict the run must still wait for.

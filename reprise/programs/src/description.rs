@@ -75,6 +75,8 @@ pub struct Trial {
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
+    /// The templates with no last command of which that is true.
+    pub served_templates: BTreeSet<String>,
     /// Whether a call or an assertion showed that the system serves.
     pub showed_work: bool,
     /// When a call first succeeded.

@@ -9,6 +9,8 @@ const SWAP_SCRIPT: &str = "local old = redis.call('GET', KEYS[1]) \
 const TRANSACTION: &str = "swap";
 /// Stands for a reply that no client wrote, which the checker then cannot explain.
 const GARBAGE: Value = Value::MAX;
+/// Stands for the status `OK`, which answers a write and nothing else.
+const OK: Value = GARBAGE - 1;
 
 fn options() -> &'static RedisClients {
     loaded().description.redis.as_ref().expect("only Redis clients speak this protocol")
@@ -62,11 +64,12 @@ pub fn encode(request: &Request) -> Vec<u8> {
 
 /// One value of the protocol's second version.
 enum Frame<'a> {
-    /// A status or an integer.
-    Simple(&'a str),
+    Status(&'a str),
+    Integer(&'a str),
     Error(&'a str),
     Bulk(Option<&'a [u8]>),
     Array(Vec<Frame<'a>>),
+    NullArray,
 }
 
 /// Why some bytes do not start with a frame.
@@ -94,9 +97,11 @@ fn take_frame<'a>(bytes: &mut &'a [u8]) -> Result<Frame<'a>, NoFrame> {
     let number = || text.parse::<usize>().ok().filter(|_| text.len() == end).ok_or(Malformed);
     *bytes = &rest[end + 2..];
     match kind {
-        b'+' | b':' => Ok(Frame::Simple(text)),
+        b'+' => Ok(Frame::Status(text)),
+        b':' => Ok(Frame::Integer(text)),
         b'-' => Ok(Frame::Error(text)),
-        _ if text == "-1" => Ok(Frame::Bulk(None)),
+        b'$' if text == "-1" => Ok(Frame::Bulk(None)),
+        _ if text == "-1" => Ok(Frame::NullArray),
         b'$' => {
             let Some((bulk, rest)) = bytes.split_at_checked(number()?) else {
                 // No client writes a line break, so this length is too large for its value.
@@ -122,7 +127,18 @@ fn take_reply<'a>(bytes: &mut &'a [u8]) -> Result<Frame<'a>, NoFrame> {
     }
     // Past the replies to `MULTI`, `GET` and `SET`, to that of `EXEC`.
     (0..3).try_for_each(|_| take_frame(bytes).map(drop))?;
-    take_frame(bytes)
+    match take_frame(bytes)? {
+        Frame::Array(results) => match results[..] {
+            // The other command may have taken effect, so this is no refusal.
+            [Frame::Error(_), _] | [_, Frame::Error(_)] => Ok(Frame::Error("")),
+            [Frame::Bulk(found), Frame::Status("OK") | Frame::Bulk(None)] => Ok(Frame::Bulk(found)),
+            _ => Err(NoFrame::Malformed),
+        },
+        // The transaction was aborted, and so has read nothing.
+        Frame::NullArray | Frame::Bulk(None) => Ok(Frame::Error("")),
+        error @ Frame::Error(_) => Ok(error),
+        _ => Err(NoFrame::Malformed),
+    }
 }
 
 /// Gives nothing for an error that is not a known refusal, so that its outcome stays unknown.
@@ -134,22 +150,30 @@ pub fn parse(mut bytes: &[u8]) -> Option<Reply> {
             let is_refused = text.split(' ').next().is_some_and(is_refusal);
             is_refused.then_some(Reply::Refused { leader: None })
         }
-        Ok(reply) if bytes.is_empty() => value_in(&reply).map(Reply::Done),
+        Ok(reply) if bytes.is_empty() => Some(Reply::Done(value_in(&reply))),
         Ok(_) | Err(NoFrame::Malformed) => Some(Reply::Done(GARBAGE)),
     }
 }
 
-fn value_in(frame: &Frame<'_>) -> Option<Value> {
+fn value_in(frame: &Frame<'_>) -> Value {
     match frame {
-        Frame::Simple(_) | Frame::Bulk(None) => Some(0),
+        Frame::Status("OK") => OK,
+        Frame::Bulk(None) => 0,
         Frame::Bulk(Some(bytes)) => {
             let text = String::from_utf8_lossy(bytes);
             let value = text.trim_end_matches('.').parse().ok();
-            Some(value.filter(|&value| text_of(value) == text).unwrap_or(GARBAGE))
+            value.filter(|&value| value != OK && text_of(value) == text).unwrap_or(GARBAGE)
         }
-        Frame::Array(items) if items.iter().any(|item| matches!(item, Frame::Error(_))) => None,
-        Frame::Array(items) => items.first().map_or(Some(GARBAGE), value_in),
-        Frame::Error(_) => None,
+        _ => GARBAGE,
+    }
+}
+
+/// What a parsed value means as the reply to this request.
+pub fn output_of(op: Op, value: Value) -> Value {
+    match (op, value) {
+        (Op::Write { .. }, OK) => 0,
+        (Op::Write { .. }, _) | (_, OK) => GARBAGE,
+        _ => value,
     }
 }
 
@@ -157,8 +181,8 @@ fn value_in(frame: &Frame<'_>) -> Option<Value> {
 pub fn describe(mut bytes: &[u8]) -> Option<String> {
     fn words(frame: &Frame<'_>) -> String {
         match frame {
-            Frame::Simple(text) | Frame::Error(text) => text.to_string(),
-            Frame::Bulk(None) => "nil".into(),
+            Frame::Status(text) | Frame::Integer(text) | Frame::Error(text) => text.to_string(),
+            Frame::Bulk(None) | Frame::NullArray => "nil".into(),
             Frame::Bulk(Some(script)) if *script == SWAP_SCRIPT.as_bytes() => "<swap>".into(),
             Frame::Bulk(Some(bytes)) => bytes.escape_ascii().to_string(),
             Frame::Array(items) => items.iter().map(words).collect::<Vec<_>>().join(" "),

@@ -170,3 +170,38 @@ fn a_final_command_may_make_the_final_read_but_must_end() {
     let error = refusal("sets", &format!("sets = ['fresh']{}", finally("'sleep', '21'")));
     assert!(error.contains("raise `finish_within`"), "{error}");
 }
+
+/// A description whose nodes forget their keys when they restart. `first` runs before a node first reads.
+fn forgetful(top: &str, first: &str, node: &str, fault: &str) -> Workdir {
+    let workdir = Workdir::new();
+    let script = format!(
+        "v=nil; test -e mark || {{ : >mark; {first}; }}; echo up; \
+         while :; do echo history: 1 read {{name}}; echo history: 1 ok $v; sleep 0.2; done"
+    );
+    let description = format!(
+        "{top}\n[[node]]\nprogram = 'sh'\nargs = ['-c', '{script}']\n{node}\n\
+         [profile]\nduration = '4s'\ncalm = '16s'\nonly_faults = ['{fault}']\n\
+         faults.{fault} = {{ every = '3s', lasts = '10ms' }}"
+    );
+    workdir.write("reprise.toml", &description);
+    workdir
+}
+
+const WRITE: &str = "echo history: 1 write {name} 1; echo history: 1 ok; v=1";
+
+#[test]
+fn a_window_of_loss_reaches_into_the_set_up_only_as_far_as_it_says() {
+    let waiting = |seconds| {
+        let first = format!("{WRITE}; sleep {seconds}");
+        forgetful("promises.may_lose.within = '6s'", &first, "ready.line = 'up'", "crash")
+    };
+    passes(&waiting(1));
+    assert_eq!(first_finding(&waiting(7), 1)["property"], "linearizability");
+}
+
+#[test]
+fn the_restart_that_finishes_an_upgrade_has_a_window_of_loss() {
+    let top = "finish_upgrades = true\nwarm_up = '0s'\npromises.may_lose.within = '1s'";
+    let first = format!("sleep 3.8; {WRITE}");
+    passes(&forgetful(top, &first, "count = 3\nupgrades = ['bash']", "upgrade"));
+}

@@ -92,3 +92,58 @@ fn a_final_command_may_be_the_only_one_to_print_a_history() {
                   args = ['-c', 'echo history: 1 read k; echo history: 1 ok nil']";
     run(&system("sleep 9", tables), 0, "hunt --seeds 0..4 --jobs 1 --no-shrink");
 }
+
+const READ: &str = "echo history: 1 read k; echo history: 1 ok nil; sleep 0.2";
+const CRASHES: &str = "only_faults = ['crash']\nfaults.crash = { every = '1s', lasts = '10ms' }";
+const HUNT: &str = "hunt --seeds 0..6 --jobs 1 --no-shrink";
+
+/// A node that does this after every other start, and then reads.
+fn after_restart(script: &str) -> Workdir {
+    system(&format!("if rm mark; then {script}; fi; : >mark; while :; do {READ}; done"), CRASHES)
+}
+
+#[test]
+fn a_line_that_no_check_would_see_is_no_pass_after_a_fault_either() {
+    let stray = after_restart("echo wait... history: 1 read x; echo wait... history: 1 ok nil");
+    assert_eq!(run(&stray, 2, HUNT)["findings"][0]["symptom"], "malformed history");
+    let same_words = after_restart("echo history: 1 read x; echo wait... history: 1 ok nil");
+    assert_eq!(run(&same_words, 2, HUNT)["findings"][0]["symptom"], "malformed history");
+    let copies = "for it in 'read k' 'ok nil'; do echo INFO history: 1 $it; sleep 0.001; \
+                  echo history: 1 $it; done";
+    run(&system(copies, CRASHES), 0, HUNT);
+}
+
+#[test]
+fn a_fatal_error_is_a_panic_only_with_the_stacks_of_go() {
+    run(&after_restart("echo fatal error: stale lock; exit 1"), 0, HUNT);
+    let go = "echo fatal error: concurrent map writes; echo; echo 'goroutine 7 [running]:'; exit 2";
+    assert_eq!(run(&after_restart(go), 1, HUNT)["findings"][0]["symptom"], "concurrent map writes");
+}
+
+#[test]
+fn writes_that_nobody_reads_are_no_pass() {
+    let writer = system("echo history: 1 write k v; echo history: 1 ok; sleep 0.2", "");
+    assert!(text(&run(&writer, 2, "build")["error"]).contains("no read succeeded"));
+}
+
+#[test]
+fn words_that_are_not_utf8_stay_apart() {
+    for (read, status) in [(350, 0), (351, 1)] {
+        let script = format!(
+            r"printf 'history: 1 %b\n' 'write k \0350' ok 'read k' 'ok \0{read}'; sleep 0.2"
+        );
+        run(&system(&script, ""), status, "replay 1");
+    }
+}
+
+#[test]
+fn a_long_line_is_not_cut() {
+    let script = r"printf 'history: 1 read k\nhistory: 1 ok %1200000s\n' nil; sleep 1";
+    run(&system(script, "only_faults = []"), 0, "replay 1");
+}
+
+#[test]
+fn a_childs_unfinished_line_is_not_completed_by_its_parent() {
+    let script = format!("(echo history: 2 read k; printf 'history: 2 ok n'); echo again; {READ}");
+    run(&system(&script, ""), 0, "replay 1");
+}

@@ -28,11 +28,11 @@ int main(int argc, char **argv) {
     if (words && lines == 1 + 2 * words && sscanf(request, "%*s %*s %8s %*s k%u %*s %99s", verb, &key, value) >= 2) {
       if (verb[0] == 'S') {
         pwrite(f, value, 512, key * 512);
-        if (!strcmp(bug, "no_sync") || !fsync(f)) dprintf(s, "+OK\r\n");
+        if (!strcmp(bug, "no_sync") || !fsync(f)) dprintf(s, "%s\r\n", strncmp(bug, "SET", 3) ? "+OK" : bug + 3);
       } else {
         pread(f, value, 511, key * 512);
         int is_spoilt = rand() % 4 == 0;
-        if (!*value) dprintf(s, "$-1\r\n");
+        if (!*value) dprintf(s, "%s\r\n", strncmp(bug, "GET", 3) ? "$-1" : bug + 3);
         else if (!strcmp(bug, "wrong_value") && is_spoilt) dprintf(s, "$3\r\nabc\r\n");
         else dprintf(s, "$%zu\r\n%s\r\n", strlen(value), value);
       }

@@ -13,6 +13,14 @@ fn server(bug: &str) -> Workdir {
     workdir
 }
 
+#[test]
+fn a_reply_of_the_wrong_type_is_found() {
+    for bug in ["GET+OK", "GET:777", "GET*-1", "SET$-1", "SET+QUEUED"] {
+        let hunt = run(&server(bug), 1, "hunt --seeds 0..6 --jobs 1 --first --no-shrink");
+        assert_eq!(hunt["findings"][0]["property"], "linearizability", "{bug}");
+    }
+}
+
 mod slow {
     use super::*;
 

@@ -83,3 +83,33 @@ fn a_template_that_cannot_work_is_refused() {
     workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("9999", "1"));
     assert!(text(&run(&workdir, 2, "build")["error"]).contains("sleep infinity"));
 }
+
+/// Hunts with one command that tolerates errors, and a node that runs this after a restart.
+fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::Value {
+    let ask = "#!/bin/bash\n(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3); true\n";
+    let workdir = with_commands([(name, ask.into())]);
+    crate::compile_source(&workdir, include_str!("steering.c"), &["-w", "-o", "server"]);
+    let node = format!(
+        "[[node]]\nprogram = 'sh'\nargs = ['-c', 'test -e mark && {after_restart}; : >mark; \
+                        exec ./server server -1']\nfiles.server = 'server'\n"
+    );
+    let description = workdir.read("reprise.toml").replace(&machine("node", "server", "-1"), &node);
+    let (machines, _) = description.split_once("[profile]").unwrap();
+    let profile = "[profile]\nduration = '3s'\ncalm = '4s'\nonly_faults = ['crash']\n\
+                   faults.crash = { every = '1s', lasts = '10ms' }";
+    workdir.write("reprise.toml", &format!("recover_within = '8s'\n{machines}{profile}"));
+    run(&workdir, status, "hunt --seeds 0..6 --jobs 1 --no-shrink")
+}
+
+#[test]
+fn with_no_last_command_the_drivers_must_be_served_again() {
+    hunt_with_only("a/parallel_driver_p", "true", 0);
+    let hunt = hunt_with_only("a/parallel_driver_p", "sleep 9999", 1);
+    assert_eq!(hunt["findings"][0]["symptom"], "no replies");
+}
+
+#[test]
+#[should_panic(expected = "seeds_checked")]
+fn known_issue_nothing_judges_recovery_after_a_singleton_with_no_last_command() {
+    hunt_with_only("a/singleton_driver_s", "sleep 9999", 1);
+}

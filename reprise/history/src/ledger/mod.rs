@@ -43,17 +43,37 @@ struct Account {
 }
 
 pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
+    run.confirmed_calls(Verb::Balances).try_for_each(|call| check_total(run, ledger, call))?;
+    let mut timely = events(run, ledger.stale_reads);
+    let is_tested = check_accounts(run, ledger, &timely, only_bounded)?;
+    if ledger.stale_reads {
+        // Only balances may lag. A transfer has still taken effect by the time that it is confirmed.
+        timely = events(run, false);
+        timely.retain(|&(_, event, _)| event <= Event::Due);
+        check_accounts(run, ledger, &timely, only_bounded)?;
+    }
+    order::check(run, ledger, &timely)?;
+    require(
+        is_tested,
+        "there was no final read of all accounts with few transfers in doubt; name them all in one \
+         `balances` in the calm, and retry each transfer until it succeeds",
+    )
+}
+
+/// Checks each account by itself, and says whether there was a final read.
+fn check_accounts(
+    run: &Run,
+    ledger: &Ledger,
+    events: &[(Moment, Event, CallId)],
+    only_bounded: &mut u64,
+) -> Checked<bool> {
     let history = run.history;
     let opening = i128::from(ledger.opening_balance);
-    let reads = run.confirmed_calls(Verb::Balances);
-    reads.clone().try_for_each(|call| check_total(run, ledger, call))?;
-
     let mut accounts = FxHashMap::<Word, Account>::default();
     // For each open read and account, how many transfers were due when the read began.
     let mut due_at_start = FxHashMap::default();
     let (mut is_tested, is_final) = (false, run.final_reads(run.calls(Verb::Transfer)));
-    let events = events(run, ledger);
-    for &(_, event, call) in &events {
+    for &(_, event, call) in events {
         let words = history.arguments(call);
         match (event, words) {
             (Event::Sent | Event::Due, &[name, from, to, amount]) if from != to => {
@@ -105,14 +125,7 @@ pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
             }
         }
     }
-    if !ledger.stale_reads {
-        order::check(run, ledger, &events)?;
-    }
-    require(
-        is_tested,
-        "there was no final read of all accounts with few transfers in doubt; name them all in one \
-         `balances` in the calm, and retry each transfer until it succeeds",
-    )
+    Ok(is_tested)
 }
 
 fn check_total(run: &Run, ledger: &Ledger, call: CallId) -> Checked {
@@ -126,11 +139,10 @@ fn check_total(run: &Run, ledger: &Ledger, call: CallId) -> Checked {
     Ok(())
 }
 
-fn events(run: &Run, ledger: &Ledger) -> Vec<(Moment, Event, CallId)> {
+fn events(run: &Run, may_lag: bool) -> Vec<(Moment, Event, CallId)> {
     let mut events = Vec::new();
     for call in run.calls(Verb::Transfer) {
-        let due =
-            run.confirmed[call].map(|it| if ledger.stale_reads { run.converged(it) } else { it });
+        let due = run.confirmed[call].map(|it| if may_lag { run.converged(it) } else { it });
         events.push((run.began(call), Event::Sent, call));
         events.extend(due.map(|at| (at, Event::Due, call)));
     }

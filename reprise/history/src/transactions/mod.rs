@@ -8,19 +8,18 @@
 mod choices;
 mod cycles;
 mod dependencies;
+mod guarantees;
 mod reads;
 mod write_order;
 
-use crate::history::Word;
 use crate::promises::{Guarantee, Isolation};
-use crate::registers::Versions;
 use crate::report::{Checked, Failure, require};
 use crate::run::Run;
-use reads::Key;
+use guarantees::versions;
 
 pub fn check(run: &Run, level: Isolation) -> Checked {
     let keys = reads::resolve(run)?;
-    let dependencies = dependencies::infer(run, &keys, level)?;
+    let mut dependencies = dependencies::infer(run, &keys, level)?;
     cycles::check(run, &dependencies, level)?;
     if level == Isolation::StrictSerializable {
         // Real time also orders a register's blind writes, which no dependency does.
@@ -35,6 +34,10 @@ pub fn check(run: &Run, level: Isolation) -> Checked {
     let recent =
         if guarantees.is_empty() { Ok(()) } else { versions(run, keys.iter()).check(guarantees) };
     if !matches!(recent, Err(Failure::Broken(_))) {
+        if !guarantees.is_empty() {
+            guarantees::add_write_order(run, &keys, &mut dependencies);
+            cycles::check(run, &dependencies, level)?;
+        }
         write_order::check(run, &keys, &dependencies, level)?;
     }
     recent?;
@@ -42,18 +45,4 @@ pub fn check(run: &Run, level: Isolation) -> Checked {
         keys.values().any(|key| key.reads.iter().any(|read| read.version.is_some())),
         "no transaction read what another wrote; have clients read the keys that they write",
     )
-}
-
-fn versions<'a>(run: &'a Run, keys: impl Iterator<Item = (&'a Word, &'a Key<'a>)>) -> Versions<'a> {
-    let mut versions = Versions::new(run);
-    for (&name, key) in keys {
-        key.reads.iter().for_each(|read| versions.read(read.call, name, read.version));
-        let mut last = None;
-        for &write in &key.order {
-            versions.write(write, last.zip(key.longest_read));
-            last = Some(write);
-        }
-        key.unordered.iter().for_each(|&write| versions.write(write, last.zip(key.longest_read)));
-    }
-    versions
 }

@@ -90,3 +90,12 @@ fn no_soup_of_words_makes_a_check_panic() {
     }
     assert!(anomalies > 500, "{anomalies}");
 }
+
+#[test]
+fn only_its_own_process_gives_up_on_a_call() {
+    let mut history = History::new(Promises::default()).unwrap();
+    for (process, is_open) in [(1, true), (2, true), (1, false)] {
+        history.record_of_process("c", process, Span::ZERO, "1 read k").unwrap();
+        assert_eq!(history.calls()[0].is_open, is_open);
+    }
+}

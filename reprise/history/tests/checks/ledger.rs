@@ -145,3 +145,16 @@ fn a_ledger_agrees_with_brute_force() {
     };
     assert_eq!(missed(&[3, 5, 6], LEDGER, is_legal), 0);
 }
+
+#[test]
+fn stale_reads_allow_no_overdraft() {
+    let lines =
+        |middle| format!("1 transfer t a b 90; 1 ok; {middle}; @110; 1 balances a b; 1 ok 5 195");
+    expect(
+        "ledger = { accounts = 2, opening_balance = 100, stale_reads = true }\nconverge_within = '2s'",
+        &[
+            ("overdraft", &lines("1 transfer u a b 80; 1 ok; 2 transfer v b a 75; 2 ok")),
+            ("pass", &lines("1 transfer u a b 80; 2 transfer v b a 75; 1 ok; 2 ok")),
+        ],
+    );
+}

@@ -1,6 +1,6 @@
 use crate::expect;
 use crate::queues::promise;
-use crate::random::{Op, follows_real_time, missed_percent, ops, orders};
+use crate::random::{Op, Outcome, follows_real_time, missed_percent, ops, orders};
 use fastrand::Rng;
 use itertools::Itertools;
 
@@ -98,9 +98,15 @@ fn fits(promised: &[&str], ops: &[Op<Action>], log: &[usize], session: usize) ->
         let is_wanted = |place: usize| {
             is_owed(log[place]) || is_ordered && places.first().is_some_and(|&it| it < place)
         };
+        // A reader's first call may come too soon for the items that it goes on to get.
+        let is_first = own.clone().filter(|op| op.start < poll.start).all(|op| match op.what {
+            Action::Poll(_) => op.outcome == Outcome::Failed,
+            ref other => *other == Action::Publish,
+        });
+        let has = |place: usize| places.contains(&place) || is_first && ever_gets(log[place]);
         if is_complete
             && items.is_empty()
-            && (0..log.len()).any(|it| is_wanted(it) && is_known(log[it]) && !ever_gets(log[it]))
+            && (0..log.len()).any(|it| is_wanted(it) && is_known(log[it]) && !has(it))
         {
             return false;
         }
@@ -151,4 +157,13 @@ fn logs_agree_with_brute_force() {
         assert_eq!(missed(&promised, false), 0);
         assert_eq!(missed(&promised, true), 0);
     }
+}
+
+#[test]
+fn a_window_of_loss_excuses_only_the_deliveries_within_it() {
+    let once = "1 publish l a; 1 ok; @100; 2 poll l r; 2 ok a; @110; 2 poll l r; 2 ok a";
+    expect(
+        "logs = ['at_most_once']\nmay_lose.within = '1s'",
+        &[("pass", once), ("duplicated item", &format!("{once}; 2 poll l r; 2 ok a"))],
+    );
 }

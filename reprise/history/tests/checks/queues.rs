@@ -65,26 +65,30 @@ fn can_finish(
             };
             let is_seen =
                 |item| ops.iter().any(|it| it.is_ok() && it.what == Action::Dequeue(item));
+            let may_take = |item: usize| {
+                let blocks = |&other: &usize| {
+                    let is_own = ops[other].session == ops[item].session;
+                    is_seen(other)
+                        && (promised.contains(&"ordered")
+                            || promised.contains(&"ordered_by_sender") && is_own)
+                };
+                queue.contains(&item)
+                    && !queue.iter().take_while(|&&it| it != item).any(blocks)
+                    && then(&without(queue, item), &[gone, &[item]].concat())
+            };
             match ops[next].what {
                 Action::Enqueue => then(&[queue, &[next]].concat(), gone),
                 Action::FindEmpty => queue.is_empty() || !promised.contains(&"at_least_once"),
                 Action::Dequeue(_) if !ops[next].is_ok() => {
-                    queue.iter().any(|&item| !is_seen(item) && then(&without(queue, item), gone))
+                    queue.iter().any(|&item| match is_seen(item) {
+                        true => !promised.contains(&"at_most_once") && may_take(item),
+                        false => then(&without(queue, item), gone),
+                    })
                 }
                 Action::Dequeue(item) if gone.contains(&item) => {
                     !promised.contains(&"at_most_once") && then(queue, gone)
                 }
-                Action::Dequeue(item) => {
-                    let blocks = |&other: &usize| {
-                        let is_own = ops[other].session == ops[item].session;
-                        is_seen(other)
-                            && (promised.contains(&"ordered")
-                                || promised.contains(&"ordered_by_sender") && is_own)
-                    };
-                    queue.contains(&item)
-                        && !queue.iter().take_while(|&&it| it != item).any(blocks)
-                        && then(&without(queue, item), &[gone, &[item]].concat())
-                }
+                Action::Dequeue(item) => may_take(item),
             }
         })
 }
@@ -124,4 +128,54 @@ fn queues_agree_with_brute_force() {
         };
         assert_eq!(missed_percent(&promise("queues", &promised), generate, print, is_legal), 0);
     }
+}
+
+#[test]
+fn a_call_that_never_returned_excuses_no_loss_that_showed_before_it_began() {
+    let start = "1 enqueue q a; 1 ok; 1 enqueue q b; 1 ok; 2 dequeue q; 2 ok a; @102";
+    expect(
+        &promise("queues", &["at_least_once"]),
+        &[
+            ("lost item", &format!("{start}; 2 dequeue q; 2 ok; 2 dequeue q")),
+            ("lost item", &format!("{start}; 2 dequeue q; 2 ok; 3 dequeue q; 2 dequeue q; 2 ok")),
+            ("pass", &format!("{start}; 2 dequeue q; 3 dequeue q; 2 ok")),
+        ],
+    );
+}
+
+#[test]
+fn an_item_must_come_within_the_stated_time() {
+    for (kind, send, take) in
+        [("queues", "enqueue q", "dequeue q"), ("logs", "publish q", "poll q r")]
+    {
+        let empty_at = |at| {
+            format!(
+                "1 {send} a; 1 ok; 2 {take}; 2 ok; @{at}; 2 {take}; 2 ok; @120; 2 {take}; 2 ok a; 2 {take}; 2 ok"
+            )
+        };
+        expect(
+            &format!("{kind} = ['at_least_once']\nconverge_within = '5s'"),
+            &[("pass", &empty_at(105)), ("lost item", &empty_at(107))],
+        );
+    }
+}
+
+#[test]
+fn each_lost_reply_may_have_held_one_item_that_comes_again() {
+    let lines = |lost, items| {
+        format!(
+            "1 enqueue q a; 1 ok; 1 enqueue q b; 1 ok; 1 enqueue q c; 1 ok; {lost}; 3 dequeue q 3; 3 ok {items}"
+        )
+    };
+    expect(
+        "queues = ['ordered']",
+        &[
+            ("pass", &lines("2 dequeue q", "b c a")),
+            ("pass", &lines("2 dequeue q; 3 dequeue q; 3 ok b", "a c")),
+            ("reordered items", &lines("2 dequeue q", "c a b")),
+            ("reordered items", &lines("3 dequeue q; 3 ok b; 2 dequeue q", "a c")),
+        ],
+    );
+    let undone = lines("@100; 2 dequeue q; 2 ok b; @110", "a b c");
+    expect("queues = ['ordered']\nmay_lose.within = '1s'", &[("pass", &undone)]);
 }

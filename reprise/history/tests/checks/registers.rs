@@ -89,3 +89,18 @@ fn registers_agree_with_brute_force() {
         assert_eq!(missed_percent(&format!("registers = {promise}"), generate, print, is_legal), 0);
     }
 }
+
+#[test]
+fn reads_that_no_write_binds_test_nothing() {
+    let reads = "1 read x; 1 ok nil; 1 read x; 1 ok nil";
+    expect("registers = ['fresh']", &[("unchecked", &format!("1 write y 1; 1 ok; {reads}"))]);
+    for add in ["1 add t a; 1 ok", "1 add s a; 1 fail", "2 add s a"] {
+        let lines = format!("{add}; 1 members s; 1 ok; 1 members s; 1 ok");
+        expect("sets = ['fresh']", &[("unchecked", &lines)]);
+    }
+}
+
+#[test]
+fn linearizability_does_not_pass_without_a_search() {
+    expect("", &[("unchecked", "1 write x 1; 1 ok; 1 read x; 1 ok 99")]);
+}

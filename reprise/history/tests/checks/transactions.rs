@@ -210,26 +210,27 @@ fn is_legal(workload: Workload, level: &str, txns: &[Txn]) -> bool {
     })
 }
 
-fn missed(workload: Workload) -> [u64; 4] {
+fn print(workload: Workload, txn: &Txn) -> (String, String) {
     let verb = if workload <= Workload::Lists { "append" } else { "write" };
-    let print = |_, txn: &Txn| {
-        let (mut request, mut reply) = ("txn".to_string(), String::new());
-        for step in &txn.what {
-            match step {
-                Step::Write(key, value) => request += &format!(" {verb} k{key} {value}"),
-                Step::Read(key, seen) => {
-                    request += &format!(" read k{key}");
-                    reply += &format!("[{}] ", seen.iter().join(","));
-                }
+    let (mut request, mut reply) = ("txn".to_string(), String::new());
+    for step in &txn.what {
+        match step {
+            Step::Write(key, value) => request += &format!(" {verb} k{key} {value}"),
+            Step::Read(key, seen) => {
+                request += &format!(" read k{key}");
+                reply += &format!("[{}] ", seen.iter().join(","));
             }
         }
-        (request, reply)
-    };
+    }
+    (request, reply)
+}
+
+fn missed(workload: Workload) -> [u64; 4] {
     LEVELS.map(|level| {
         missed_percent(
             &promise(level),
             |rng| generate(workload, rng),
-            print,
+            |_, txn| print(workload, txn),
             |txns| is_legal(workload, level, txns),
         )
     })
@@ -253,4 +254,65 @@ fn registers_that_are_read_before_each_write_agree_with_brute_force() {
 #[test]
 fn blind_writes_agree_with_brute_force() {
     assert_eq!(missed(Workload::BlindWrites), [0; 4]);
+}
+
+#[test]
+fn one_order_of_writes_must_keep_both_the_level_and_the_guarantees() {
+    let promise = |it| format!("transactions = 'serializable'\ntransaction_reads = {it}");
+    let lost = "2 txn write x 1; 1 txn read x write x 2; 1 ok 1; 1 txn read x; 1 ok 2; @110; 1 txn read x; 1 ok 1";
+    let names = ["own write missed", "read went back", "stale read", "no convergence"];
+    for (guarantee, name) in crate::registers::GUARANTEES.into_iter().zip(names) {
+        expect(&promise(guarantee), &[(name, lost)]);
+        // Only `y` shows which write of `x` is the later.
+        let through_y = lost
+            .replace("write x 1", "write x 1 write y 1")
+            .replace("read x write", "read y write");
+        expect(&promise(guarantee), &[("circular information flow (G1c)", &through_y)]);
+    }
+}
+
+#[test]
+fn fresh_reads_of_blind_writes_agree_with_brute_force() {
+    let workload = Workload::BlindWrites;
+    let is_legal = |txns: &[Txn]| {
+        is_legal(workload, "serializable", txns)
+            && orders(txns, |_| true).any(|order| {
+                let states = states(workload, txns, &order);
+                let rank = |txn: usize| order.iter().position(|&it| it == txn);
+                // Each access, as its transaction, its key and the rank of its version.
+                let mut accesses = Vec::new();
+                for (now, &txn) in order.iter().enumerate() {
+                    let steps = &txns[txn].what;
+                    for (place, step) in steps.iter().enumerate() {
+                        match step {
+                            Step::Write(key, _) => accesses.push((txn, *key, Some(now))),
+                            Step::Read(..) if !txns[txn].is_ok() => {}
+                            Step::Read(key, seen)
+                                if apply(workload, &states[now], &steps[..place])[*key]
+                                    != *seen =>
+                            {
+                                return false;
+                            }
+                            Step::Read(key, seen) => accesses.push((
+                                txn,
+                                *key,
+                                seen.first().and_then(|it| rank(it / 10)),
+                            )),
+                        }
+                    }
+                }
+                let mut pairs = accesses.iter().cartesian_product(&accesses);
+                pairs.all(|(a, b)| a.1 != b.1 || !txns[a.0].precedes(&txns[b.0]) || a.2 <= b.2)
+            })
+    };
+    let promise = "transactions = 'serializable'\ntransaction_reads = ['fresh']";
+    assert_eq!(
+        missed_percent(
+            promise,
+            |rng| generate(workload, rng),
+            |_, txn| print(workload, txn),
+            is_legal
+        ),
+        0
+    );
 }

@@ -129,6 +129,7 @@ pub(crate) struct Io {
 
     /// The unfinished line of each stream of output.
     lines: [Vec<u8>; 5],
+    lines_begun_by: [Option<crate::kernel::ProcessId>; 5],
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.
@@ -169,6 +170,7 @@ impl Io {
             locks: Vec::new(),
 
             lines: Default::default(),
+            lines_begun_by: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,
             syncs: Slab::default(),

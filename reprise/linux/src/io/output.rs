@@ -1,18 +1,37 @@
 //! What a program prints, cut into lines.
 
-use crate::kernel::Running;
-use crate::{Report, Stream};
+use crate::kernel::{ProcessId, Running};
+use crate::{HISTORY_PREFIX, Report, Stream};
 
-/// A longer line is cut in pieces.
+/// A longer line is cut in pieces, unless it belongs to a history.
 const LINE_BYTES_MAX: usize = 1 << 20;
+
+fn is_history(line: &[u8]) -> bool {
+    line.starts_with(HISTORY_PREFIX.as_bytes())
+}
+
+/// A byte that is not UTF-8 becomes U+FFFD and its number, so that words which differ stay apart.
+fn text_of(line: &[u8]) -> String {
+    let mut text = String::with_capacity(line.len());
+    for chunk in line.utf8_chunks() {
+        text += chunk.valid();
+        text.extend(chunk.invalid().iter().map(|byte| format!("\u{fffd}{byte:02x}")));
+    }
+    text
+}
 
 impl Running<'_> {
     pub(super) fn print(&mut self, stream: Stream, bytes: &[u8]) {
         self.hash(xxhash_rust::xxh3::xxh3_64(bytes));
         for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
+            if self.io.lines[stream as usize].is_empty() {
+                self.io.lines_begun_by[stream as usize] = Some(self.threads[self.current].process);
+            }
             let line = &mut self.io.lines[stream as usize];
             line.extend(piece);
-            if line.pop_if(|last| *last == b'\n').is_some() || line.len() > LINE_BYTES_MAX {
+            if line.pop_if(|last| *last == b'\n').is_some()
+                || line.len() > LINE_BYTES_MAX && !is_history(line)
+            {
                 self.end_line(stream, true);
             }
         }
@@ -21,6 +40,16 @@ impl Running<'_> {
     /// Reports the lines that were left unfinished.
     pub fn flush_output(&mut self) {
         [Stream::Stdout, Stream::Stderr, Stream::Sdk].into_iter().for_each(|it| self.flush(it));
+    }
+
+    /// Keeps what others print from completing a history's line whose process has ended.
+    pub fn flush_history_of(&mut self, process: ProcessId) {
+        for stream in [Stream::Stdout, Stream::Stderr] {
+            let is_its = self.io.lines_begun_by[stream as usize] == Some(process);
+            if is_its && is_history(&self.io.lines[stream as usize]) {
+                self.flush(stream);
+            }
+        }
     }
 
     pub fn flush(&mut self, stream: Stream) {

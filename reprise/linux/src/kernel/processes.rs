@@ -288,6 +288,7 @@ impl Running<'_> {
         self.write_back_mappings();
         self.refuse_missed_hint(id);
         let Some(parent) = self.processes[id].parent else { return self.end_node(end) };
+        self.flush_history_of(id);
         self.return_borrowed_stack(id);
         let threads = self.threads.find_all(|it| it.process == id);
         threads.iter().for_each(|&it| self.abandon_robust_mutexes(it));

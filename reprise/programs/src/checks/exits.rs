@@ -133,7 +133,17 @@ fn panic_symptom(line: &str) -> Option<String> {
     let message = line.split_once("panic: ");
     let message =
         message.filter(|(before, after)| is_prefix(before) || after.starts_with("runtime error: "));
-    message.map(|(_, message)| message).or_else(|| line.strip_prefix("fatal error: ")).map(shape)
+    message.map(|(_, message)| shape(message))
+}
+
+/// The symptom and the line of a fatal error of Go's runtime, if this line begins its stacks. Any
+/// program may word an error so, and only the stacks tell the two apart.
+fn fatal_error<'a>(earlier: &'a [String], line: &str) -> Option<(String, &'a str)> {
+    const LINES_BETWEEN_MAX: usize = 8;
+    (line == "runtime stack:" || line.starts_with("goroutine ") && line.ends_with("]:"))
+        .then_some(())?;
+    let mut recent = earlier.iter().rev().take(LINES_BETWEEN_MAX + 1);
+    recent.find_map(|it| Some((shape(it.strip_prefix("fatal error: ")?), it.as_str())))
 }
 
 /// Go code that recovers from a panic logs it in words of its own, but usually with the stack. That
@@ -184,9 +194,13 @@ impl Exits {
     }
 
     pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
+        let earlier = &self.machines[node.index()].last_lines;
         if self.panic.is_none()
-            && let Some(symptom) = panic_symptom(line)
-                .or_else(|| recovered_panic_symptom(&self.machines[node.index()].last_lines, line))
+            && let Some((symptom, line)) = fatal_error(earlier, line).or_else(|| {
+                panic_symptom(line)
+                    .or_else(|| recovered_panic_symptom(earlier, line))
+                    .zip(Some(line))
+            })
             && !self.met_disk_error(world, node)
         {
             let summary = format!("{node} panicked: {}", readable_line(line));

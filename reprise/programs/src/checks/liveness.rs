@@ -18,6 +18,7 @@ pub const LIVENESS: (&str, &str) =
     ("liveness", "Once faults stop, reads and writes succeed again.");
 /// The symptom of a run in which the clients gave the checks nothing to judge.
 pub const NO_WORK: &str = "no work shown";
+const NO_REPLIES: &str = "no replies";
 /// So many calls of one kind may fail in a row late in the calm. The last may not have had the time.
 const FAILURES_MAX: usize = 2;
 const LENGTHENING_MIN: Span = Span::millis(100);
@@ -49,7 +50,7 @@ pub struct Finish {
 }
 
 pub struct Liveness {
-    calm_at: Span,
+    pub calm_at: Span,
     /// The middle and the end of the calm, before it was lengthened.
     first_deadline: Span,
     first_end: Span,
@@ -67,6 +68,8 @@ pub struct Liveness {
     /// nothing about the others.
     pub asserted: BTreeSet<NodeId>,
     pub had_faults: bool,
+    /// The run's template, if it has no last command and so its drivers must show recovery.
+    pub driving_template: Option<&'static str>,
 }
 
 fn clients() -> impl Iterator<Item = NodeId> {
@@ -91,6 +94,7 @@ impl Liveness {
             received: BTreeMap::new(),
             asserted: BTreeSet::new(),
             had_faults: false,
+            driving_template: None,
         }
     }
 
@@ -156,6 +160,9 @@ impl Liveness {
         }
         if loaded().description.redis.is_some() {
             return Ok(());
+        }
+        if let Some(template) = self.driving_template.filter(|_| calls.is_empty()) {
+            return self.check_drivers_are_served(template);
         }
         self.check_work_was_shown(calls)?;
         self.check_work_went_on(calls)
@@ -234,6 +241,22 @@ impl Liveness {
         clients().any(|client| self.received.get(&client) >= Some(&self.recovered_by))
     }
 
+    /// Drivers tolerate errors, so the sign of life is input, if they had that without faults.
+    fn check_drivers_are_served(&self, template: &str) -> Result<(), Violation> {
+        if self.has_late_input() {
+            trial::note(|trial| trial.served_templates.insert(template.into()));
+        } else if loaded().description.trial.served_templates.contains(template) {
+            let summary = format!(
+                "Nothing shows that the system serves after {}: the commands of `{template}` got no \
+                 more replies, as they did without faults.",
+                self.recovered_by
+            );
+            let violation = Violation::new(LIVENESS.0, NO_REPLIES, summary);
+            return Err(Violation { nodes: clients().collect(), ..violation });
+        }
+        Ok(())
+    }
+
     /// The nodes' assertions are enough only if every client was a command that has ended. Clients
     /// that get replies may also leave the judging to final commands.
     fn shows_work(&self, calls: &[Attempt]) -> bool {
@@ -287,7 +310,7 @@ impl Liveness {
                     ),
                 ),
                 finish if !has_history && trial.had_late_input && is_starved(client, finish) => {
-                    ("no replies", "got no more replies, as it did without faults".into())
+                    (NO_REPLIES, "got no more replies, as it did without faults".into())
                 }
                 _ => return None,
             };

@@ -39,8 +39,7 @@ pub struct Programs {
     computations: Computations,
     /// It outlives the processes that print it, so a storage engine can be its own client.
     history: Recorder,
-    /// Only the trial run looks for these.
-    stray_lines: Option<StrayLines>,
+    stray_lines: StrayLines,
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
@@ -117,7 +116,9 @@ impl System for Programs {
         let description = &loaded().description;
         let redis = description.redis.as_ref().map(|redis| {
             let nodes = redis.nodes.unwrap_or(description.nodes);
-            RegisterClients::new(setup, nodes).speaking(redis::encode, redis::parse)
+            RegisterClients::new(setup, nodes)
+                .speaking(redis::encode, redis::parse)
+                .with_outputs(redis::output_of)
         });
         let composer = Composer::new(setup.settings[composer::SCHEDULE]);
         let readiness = Readiness::new(setup, composer.is_setting_up());
@@ -136,7 +137,7 @@ impl System for Programs {
             computations: Computations::default(),
             exits: Exits::new(setup, description.machines.len()),
             history: Recorder::new(setup, description.promises.clone())?,
-            stray_lines: trial::note(|_| StrayLines::default()),
+            stray_lines: StrayLines::default(),
             liveness: Liveness::new(setup),
             is_live: false,
             is_held_back: setup.workload.choices.only.is_some(),
@@ -222,8 +223,12 @@ impl System for Programs {
         let checked = self.readiness.drive(clients, &event);
         self.release_those_who_wait();
         if matches!(event, ClientEvent::Calm) && self.is_judged_by_test_commands() {
-            self.pending.borrow_mut().composer.phase = Phase::Resting;
-            self.is_live = true;
+            let composer = &mut self.pending.borrow_mut().composer;
+            self.liveness.driving_template = composer.endless_template();
+            if self.liveness.driving_template.is_none() {
+                composer.phase = Phase::Resting;
+                self.is_live = true;
+            }
         }
         let Err(never_ready) = checked else { return Ok(()) };
         bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
@@ -274,8 +279,8 @@ impl System for Programs {
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.coverage.extend(steps::statistics(world));
-        if let Some(stray_lines) = &self.stray_lines {
-            stray_lines.check()?;
+        self.stray_lines.check()?;
+        if trial::note(|_| ()).is_some() {
             flushing::check(&self.history, self.liveness.received.keys().copied())?;
         }
         let checked = bug_first(self.check_so_far(world), || {
@@ -396,7 +401,7 @@ impl Programs {
         }
     }
 
-    /// With no history, it is the template's own last command that checks recovery.
+    /// With no history, it is the template's own commands that show recovery.
     fn is_judged_by_test_commands(&self) -> bool {
         !loaded().description.test_commands.is_empty()
             && self.redis.is_none()

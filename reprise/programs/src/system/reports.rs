@@ -12,11 +12,8 @@ use crate::pack::trial;
 use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
 use reprise::{Inspector, NodeId, Observation, Violation};
-use reprise_linux::{LongComputation, Report, Stream};
-use reprise_plan::{Catalog, Visit};
-
-/// Lines that start with this belong to the history.
-const HISTORY_PREFIX: &str = "history: ";
+use reprise_linux::{HISTORY_PREFIX, LongComputation, Report, Stream};
+use reprise_plan::{Catalog, FaultKind, Visit};
 
 impl Programs {
     pub(super) fn check(
@@ -39,11 +36,19 @@ impl Programs {
             Observation::Booting(node) => {
                 self.exits.booting(world, node);
                 self.history.restart(node);
+                self.stray_lines.booting(node);
                 self.pending.borrow_mut().roles.booting(node);
                 self.pending.borrow_mut().composer.booting(node);
                 Ok(())
             }
-            Observation::Down { node, .. } => self.exits.report_exception_of(node),
+            Observation::Down { node, crashed } => {
+                let finishes_upgrade =
+                    loaded().description.finish_upgrades && world.now() == self.liveness.calm_at;
+                if crashed && finishes_upgrade {
+                    self.history.note_fault(FaultKind::Upgrade, world.now());
+                }
+                self.exits.report_exception_of(node)
+            }
             Observation::Emitted { node, event }
                 if let Some(computation) = event.downcast_ref::<LongComputation>() =>
             {
@@ -109,7 +114,7 @@ impl Programs {
                     self.read_assertion(world, node, text, *is_whole)
                 }
                 Some(Report::Line { text, process, .. }) => {
-                    self.read_line(world, node, process.unwrap_or_default(), text)
+                    self.read_line(world, node, *process, text)
                 }
                 Some(Report::Exited { code: 0, .. })
                     if is_client(node) && composer::has_commands(node) =>
@@ -180,11 +185,12 @@ impl Programs {
         Ok(())
     }
 
+    /// A line that was cut short has no `process`.
     fn read_line(
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
-        process: u32,
+        process: Option<u32>,
         text: &str,
     ) -> Result<(), Violation> {
         self.readiness.read_line(node, text);
@@ -196,14 +202,17 @@ impl Programs {
                     trial.first_calls.entry(node.0).or_insert(world.since_boot());
                 }
             });
-            self.stray_lines.iter_mut().for_each(|it| it.read_entry(entry));
+            self.stray_lines.read_entry(node, entry);
             let client = if self.is_from_tool { OPERATOR.into() } else { node.to_string() };
+            let process = process.unwrap_or_default();
             if self.history.record_of_process(world, &client, process, node, entry)?.succeeded() {
                 self.note_success(world);
             }
         } else {
             self.log_lines += 1;
-            self.stray_lines.iter_mut().for_each(|it| it.read_log(node, text));
+            if process.is_some() {
+                self.stray_lines.read_log(node, text);
+            }
             if !is_client(node) {
                 self.pending.borrow_mut().roles.read_log(node, text);
             }

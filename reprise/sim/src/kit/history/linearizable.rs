@@ -268,7 +268,7 @@ mod tests {
             ));
         }
         let places = vec![(crate::NodeId(0), 0); calls.len()];
-        let recorder = Recorder { history, calm_at: Span::ZERO, places, lines, report: None };
+        let recorder = Recorder { places, lines, ..Recorder::of(history, Span::ZERO) };
         super::check(&recorder, &Faults::default(), &[])
     }
 

@@ -22,6 +22,10 @@ pub struct Recorder {
     places: Vec<(NodeId, u64)>,
     /// Each line's time and call.
     lines: Vec<(Span, CallId)>,
+    /// The calls that ended while the plan's clock stood still, each with its time since the boot.
+    ended_in_set_up: Vec<(CallId, Span)>,
+    /// Faults that the plan does not list.
+    further_faults: Vec<Fault>,
     /// What the checks made of these lines, if they have been asked.
     report: Option<Report>,
 }
@@ -33,13 +37,12 @@ impl Recorder {
             field: "promises".into(),
             problem: problem.to_string(),
         })?;
-        Ok(Recorder {
-            history,
-            calm_at: setup.calm_at,
-            places: Vec::new(),
-            lines: Vec::new(),
-            report: None,
-        })
+        Ok(Recorder::of(history, setup.calm_at))
+    }
+
+    fn of(history: History, calm_at: Span) -> Recorder {
+        let (places, lines, ended_in_set_up, further_faults, report) = Default::default();
+        Recorder { history, calm_at, places, lines, ended_in_set_up, further_faults, report }
     }
 
     /// What has been recorded.
@@ -102,8 +105,17 @@ impl Recorder {
         self.places.resize(self.history.calls().len(), place);
         self.places[id] = place;
         self.lines.push((call.ended_at().unwrap_or(call.began_at()), id));
+        if call.ended_at() == Some(Span::ZERO) {
+            self.ended_in_set_up.push((id, world.since_boot()));
+        }
         self.report = None;
         Ok(call)
+    }
+
+    /// Counts something that the plan does not list as a fault, for [`Promises::may_lose`].
+    pub fn note_fault(&mut self, kind: FaultKind, at: Span) {
+        self.further_faults.push(Fault { kind: kind.name().into(), from: at, until: at });
+        self.report = None;
     }
 
     /// Ends a client's sessions and readers. Its open calls stay unanswered.
@@ -157,7 +169,13 @@ impl Recorder {
     }
 
     fn report(&mut self, world: &dyn Inspector) -> &Report {
-        let report = self.report.take().unwrap_or_else(|| self.history.check(&self.faults(world)));
+        let report = self.report.take().unwrap_or_else(|| {
+            let set_up = world.since_boot().saturating_sub(world.now());
+            for &(call, ended) in &self.ended_in_set_up {
+                self.history.backdate(call, set_up.saturating_sub(ended));
+            }
+            self.history.check_beside_search(&self.faults(world))
+        });
         self.report.insert(report)
     }
 
@@ -174,7 +192,11 @@ impl Recorder {
         });
         let restores = world.allowed_losses().iter();
         let rolled_back = restores.map(|it| it.since..=it.until.unwrap_or(world.now())).collect();
-        Faults { calm_at, struck: struck.collect(), rolled_back }
+        Faults {
+            calm_at,
+            struck: struck.chain(self.further_faults.iter().cloned()).collect(),
+            rolled_back,
+        }
     }
 
     fn violation(&self, anomaly: &Anomaly) -> Violation {

@@ -35,6 +35,7 @@ pub struct RegisterClients {
     keys: u32,
     distribution: KeyDistribution,
     encode: fn(&Request) -> Vec<u8>,
+    output_of: fn(Op, Value) -> Value,
     calls: Calls<Attempt, Reply>,
     checker: HistoryChecker,
     /// The node that each client tries first, once one has answered or redirected it.
@@ -116,6 +117,7 @@ impl RegisterClients {
             load: Vec::new(),
             first_shaped_key: keys + 1 + setup.workload.read_after_write.map_or(0, |it| it.keys),
             pipelines: BTreeMap::new(),
+            output_of: |_, value| value,
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -129,6 +131,12 @@ impl RegisterClients {
         parse: fn(&[u8]) -> Option<Reply>,
     ) -> RegisterClients {
         RegisterClients { encode, calls: Calls::new(TIMEOUT, parse), ..self }
+    }
+
+    /// Has them judge each reply's value by its request, which `parse` does not know. A write's
+    /// output must be zero.
+    pub fn with_outputs(self, output_of: fn(Op, Value) -> Value) -> RegisterClients {
+        RegisterClients { output_of, ..self }
     }
 
     /// Has them check [`DURABLE_WRITES`](crate::replicas::DURABLE_WRITES), for a store that keeps
@@ -373,7 +381,8 @@ impl RegisterClients {
         let may_move = !attempt.stays_with_its_node();
         let next = NodeId((node.0 + 1) % self.nodes);
         match reply {
-            Some(Reply::Done(output)) => {
+            Some(Reply::Done(value)) => {
+                let output = (self.output_of)(op, value);
                 self.checker.end(clients, id, node, Some(output));
                 if may_move {
                     self.contacts.insert(client, node);
