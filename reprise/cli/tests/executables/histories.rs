@@ -193,7 +193,7 @@ const WRITE: &str = "echo history: 1 write {name} 1; echo history: 1 ok; v=1";
 fn a_window_of_loss_reaches_into_the_set_up_only_as_far_as_it_says() {
     let waiting = |seconds| {
         let first = format!("{WRITE}; sleep {seconds}");
-        forgetful("promises.may_lose.within = '6s'", &first, "ready.line = 'up'", "crash")
+        forgetful("promises.may_lose.within = '6s'", &first, "ready = 'up'", "crash")
     };
     passes(&waiting(1));
     assert_eq!(first_finding(&waiting(7), 1)["property"], "linearizability");

@@ -89,3 +89,13 @@ fn a_kill_keeps_the_order_of_stores_to_a_mapping() {
 fn a_power_loss_harms_no_synced_byte_between_two_stores() {
     hunt("surrounds", &["power_loss"], HARSH, 0);
 }
+
+#[test]
+fn seeds_that_draw_no_tear_size_keep_whole_sectors() {
+    let (workdir, rule) =
+        (crate::workdir_with(""), "settings.tear_bytes = { range = 1, percent = 0 }");
+    workdir.write("profile.toml", rule);
+    assert_eq!(run(&workdir, 0, "plan 1 --profile profile.toml")["settings"]["tear_bytes"], 512);
+    workdir.write("reprise.toml", &(workdir.read("reprise.toml") + rule));
+    assert_eq!(run(&workdir, 0, "plan 1")["settings"]["tear_bytes"], 512);
+}

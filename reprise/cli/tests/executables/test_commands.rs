@@ -88,10 +88,9 @@ fn a_template_that_cannot_work_is_refused() {
 fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::Value {
     let ask = "#!/bin/bash\n(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3); true\n";
     let workdir = with_commands([(name, ask.into())]);
-    crate::compile_source(&workdir, include_str!("steering.c"), &["-w", "-o", "server"]);
     let node = format!(
         "[[node]]\nprogram = 'sh'\nargs = ['-c', 'test -e mark && {after_restart}; : >mark; \
-                        exec ./server server -1']\nfiles.server = 'server'\n"
+                        exec /guest server -1']\nread_only.'/guest' = 'guest'\n"
     );
     let description = workdir.read("reprise.toml").replace(&machine("node", "server", "-1"), &node);
     let (machines, _) = description.split_once("[profile]").unwrap();

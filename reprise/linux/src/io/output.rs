@@ -60,7 +60,7 @@ impl Running<'_> {
 
     fn end_line(&mut self, stream: Stream, is_whole: bool) {
         let line = &mut self.kernel.io.lines[stream as usize];
-        let text = String::from_utf8_lossy(line).into_owned();
+        let text = text_of(line);
         line.clear();
         let process = is_whole.then(|| self.process().pid);
         if matches!(stream, Stream::Sdk | Stream::Captured | Stream::Visitor) {

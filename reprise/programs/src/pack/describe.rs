@@ -349,6 +349,9 @@ fn overlay(below: &mut Table, above: Table) {
     for (key, value) in above {
         match (below.get_mut(&key), value) {
             (Some(Value::Table(below)), Value::Table(above)) => overlay(below, above),
+            (Some(Value::Table(rule)), range) if rule.contains_key("otherwise") => {
+                drop(rule.insert("range".into(), range))
+            }
             (_, value) => drop(below.insert(key, value)),
         }
     }

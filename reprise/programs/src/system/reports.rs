@@ -41,10 +41,10 @@ impl Programs {
                 self.pending.borrow_mut().composer.booting(node);
                 Ok(())
             }
-            Observation::Down { node, crashed } => {
+            Observation::Down { node, .. } => {
                 let finishes_upgrade =
                     loaded().description.finish_upgrades && world.now() == self.liveness.calm_at;
-                if crashed && finishes_upgrade {
+                if finishes_upgrade {
                     self.history.note_fault(FaultKind::Upgrade, world.now());
                 }
                 self.exits.report_exception_of(node)

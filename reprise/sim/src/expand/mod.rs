@@ -88,7 +88,8 @@ impl Expansion<'_> {
             // Off-by-one errors show at the limits, so those are drawn more often.
             let value =
                 if rng.percent(8) { rule.range.low } else { rule.range.often_high(8, &mut rng) };
-            (varied && value != setting.default).then(|| (setting.name.clone(), value))
+            let value = if varied { value } else { rule.otherwise? };
+            (value != setting.default).then(|| (setting.name.clone(), value))
         };
         self.catalog.settings.iter().filter_map(vary).collect()
     }

@@ -81,6 +81,9 @@ fn repair_settings(plan: &mut Plan, rules: &Rules) {
         let short = rule.guided.unwrap_or(rule.range);
         let (low, high) = (rule.range.low.min(short.low), rule.range.high.max(short.high));
         match (plan.settings.get_mut(name), rule.percent.unwrap_or(100)) {
+            (_, 0) | (None, ..100) if let Some(value) = rule.otherwise => {
+                plan.settings.insert(name.clone(), value);
+            }
             (Some(_), 0) => drop(plan.settings.remove(name)),
             (Some(value), _) => *value = (*value).clamp(low, high),
             (None, 100) => drop(plan.settings.insert(name.clone(), short.low)),

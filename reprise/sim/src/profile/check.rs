@@ -70,6 +70,10 @@ pub(super) fn check(rules: &Rules, catalog: &Catalog) -> Checked {
         if let Some(range) = rule.guided {
             range.check(format_args!("settings.{name}.guided"), limits.min, limits.max)?;
         }
+        if let Some(value) = rule.otherwise {
+            let field = format_args!("settings.{name}.otherwise");
+            Range { low: value, high: value }.check(field, limits.min, limits.max)?;
+        }
         percent(format_args!("settings.{name}.percent"), rule.percent.unwrap_or(100))?;
     }
     buggify(rules, catalog)?;

@@ -245,7 +245,10 @@ impl Rules {
 
     /// The settings that every seed takes from the profile. Their defaults may be outside it.
     pub fn fixed_settings(&self) -> Vec<String> {
-        let fixed = self.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100);
+        let fixed = self
+            .settings
+            .iter()
+            .filter(|(_, rule)| rule.percent.unwrap_or(100) == 100 || rule.otherwise.is_some());
         fixed.map(|(name, _)| name.clone()).collect()
     }
 
@@ -293,6 +296,8 @@ pub(crate) struct SettingRule {
     pub range: Range<u64>,
     /// Every seed, unless given.
     pub percent: Option<u32>,
+    /// What the other seeds have, if not the setting's default.
+    pub otherwise: Option<u64>,
     /// The range for the short runs of a guided search, if it differs.
     pub guided: Option<Range<u64>>,
 }

@@ -126,6 +126,7 @@ impl<'a> Mutator<'a> {
         let (rule, rng) = (&self.swarm.rules.settings[name], &mut self.rng);
         let range = rule.guided.unwrap_or(rule.range);
         self.plan.settings.remove(name);
+        self.plan.settings.extend(rule.otherwise.map(|value| (name.into(), value)));
         if rng.percent(rule.percent.unwrap_or(100)) {
             let value = if rng.percent(20) { range.low } else { range.often_high(25, rng) };
             self.plan.settings.insert(name.into(), value);

@@ -147,7 +147,9 @@ impl Recorder {
     pub fn check_all_was_tested(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         let unchecked = self.report(world).unchecked.iter().find(|it| world.reports(it.property));
         let Some(Unchecked { property, reason }) = unchecked else { return Ok(()) };
-        let summary = format!("The promise of `{property}` was not checked: {reason}.");
+        let summary = format!(
+            "The promise of `{property}` was not checked, so the run is unsupported: {reason}."
+        );
         Err(Violation::new(Violation::UNSUPPORTED, &format!("{property} not checked"), summary))
     }
 
