@@ -176,7 +176,7 @@ fn forgetful(top: &str, first: &str, node: &str, fault: &str) -> Workdir {
     let workdir = Workdir::new();
     let script = format!(
         "v=nil; test -e mark || {{ : >mark; {first}; }}; echo up; \
-         while :; do echo history: 1 read {{name}}; echo history: 1 ok $v; sleep 0.2; done"
+         while :; do echo history: 1 read {{name}}; echo history: 1 ok $v; sleep 2; done"
     );
     let description = format!(
         "{top}\n[[node]]\nprogram = 'sh'\nargs = ['-c', '{script}']\n{node}\n\

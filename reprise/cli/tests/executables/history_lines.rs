@@ -108,7 +108,7 @@ fn a_line_that_no_check_would_see_is_no_pass_after_a_fault_either() {
     assert_eq!(run(&stray, 2, HUNT)["findings"][0]["symptom"], "malformed history");
     let same_words = after_restart("echo history: 1 read x; echo wait... history: 1 ok nil");
     assert_eq!(run(&same_words, 2, HUNT)["findings"][0]["symptom"], "malformed history");
-    let copies = "for it in 'read k' 'ok nil'; do echo INFO history: 1 $it; sleep 0.001; \
+    let copies = "for it in 'read k' 'ok nil'; do echo INFO history: 1 $it; sleep 0.2; \
                   echo history: 1 $it; done";
     run(&system(copies, CRASHES), 0, HUNT);
 }
@@ -138,7 +138,7 @@ fn words_that_are_not_utf8_stay_apart() {
 
 #[test]
 fn a_long_line_is_not_cut() {
-    let script = r"printf 'history: 1 read k\nhistory: 1 ok %1200000s\n' nil; sleep 1";
+    let script = r"printf 'history: 1 read k\nhistory: 1 ok %1200000s' ''; echo nil; sleep 1";
     run(&system(script, "only_faults = []"), 0, "replay 1");
 }
 

@@ -90,13 +90,16 @@ fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::V
     let workdir = with_commands([(name, ask.into())]);
     let node = format!(
         "[[node]]\nprogram = 'sh'\nargs = ['-c', 'test -e mark && {after_restart}; : >mark; \
-                        exec /guest server -1']\nread_only.'/guest' = 'guest'\n"
+                        exec /guest server -1']\n"
     );
     let description = workdir.read("reprise.toml").replace(&machine("node", "server", "-1"), &node);
     let (machines, _) = description.split_once("[profile]").unwrap();
     let profile = "[profile]\nduration = '3s'\ncalm = '4s'\nonly_faults = ['crash']\n\
                    faults.crash = { every = '1s', lasts = '10ms' }";
-    workdir.write("reprise.toml", &format!("recover_within = '8s'\n{machines}{profile}"));
+    workdir.write(
+        "reprise.toml",
+        &format!("recover_within = '8s'\nread_only.'/guest' = 'guest'\n{machines}{profile}"),
+    );
     run(&workdir, status, "hunt --seeds 0..6 --jobs 1 --no-shrink")
 }
 
