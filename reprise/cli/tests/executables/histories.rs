@@ -202,6 +202,7 @@ fn a_window_of_loss_reaches_into_the_set_up_only_as_far_as_it_says() {
 #[test]
 fn the_restart_that_finishes_an_upgrade_has_a_window_of_loss() {
     let top = "finish_upgrades = true\nwarm_up = '0s'\npromises.may_lose.within = '1s'";
-    let first = format!("sleep 3.8; {WRITE}");
+    // The first success makes the system ready, so the write comes just before the calm.
+    let first = format!("echo history: 1 read k; echo history: 1 ok nil; sleep 3.8; {WRITE}");
     passes(&forgetful(top, &first, "count = 3\nupgrades = ['bash']", "upgrade"));
 }
