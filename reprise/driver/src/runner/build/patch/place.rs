@@ -2,7 +2,7 @@
 //!
 //! It *fits* where its removed lines are, with one line of context on each side. But the lines that it
 //! was made from may no longer fit, while others do. So its place must also be in the item that it names,
-//! and no other may look as much like its origin.
+//! and no other may look as much like its origin. All hunks are placed in the file as it was before the first.
 
 use super::parse::Hunk;
 use std::cmp::Reverse;
@@ -13,27 +13,59 @@ use std::ops::Range;
 const INSERTED_MAX: usize = 12;
 
 pub fn apply(hunks: &[Hunk<'_>], file: &mut Vec<String>) -> Result<(), String> {
-    let mut shift = 0;
+    let (mut shift, mut changes) = (0, Vec::new());
     for hunk in hunks {
         let side = |other| hunk.lines.iter().filter(move |it| it.0 != other).map(|it| it.1);
         let (old, new) = (Vec::from_iter(side('+')), Vec::from_iter(side('-')));
         let before = hunk.lines.iter().take_while(|it| it.0 == ' ').count();
         let after = hunk.lines[before..].iter().rev().take_while(|it| it.0 == ' ').count();
         let stated = hunk.line.saturating_sub(1).saturating_add(before);
+        let depth = file.iter().find(|it| is_heading(it, hunk)).map_or(0, |it| indent(it));
+        let own_heading = old[..before].iter().rfind(|it| opens_item(it, depth));
         let search = Search {
             file,
             removed: before..old.len() - after,
-            item: item(old[..before].iter().rfind(|it| opens_item(it)).unwrap_or(&hunk.heading)),
+            item: item(own_heading.unwrap_or(&hunk.heading)),
             telling: old.iter().map(|it| it.trim()).filter(|it| is_telling(it)).collect(),
             old: &old,
             expected: stated.saturating_add_signed(shift),
         };
-        let at = search.place().map_err(|it| format!("the hunk for line {} {it}", hunk.line))?;
-        let (removed, added) = (search.removed.len(), &new[before..new.len() - after]);
-        file.splice(at..at + removed, added.iter().map(|it| it.to_string()));
-        shift = (at + added.len()).wrapping_sub(stated).wrapping_sub(removed) as isize;
+        let at = match shift == 0 && search.is_whole(stated) && has_its_heading(hunk, file) {
+            true => stated,
+            false => {
+                search.place().map_err(|it| format!("the hunk for line {} {it}", hunk.line))?
+            }
+        };
+        changes.push((at..at + search.removed.len(), new[before..new.len() - after].to_vec()));
+        shift = at.wrapping_sub(stated) as isize;
+    }
+    changes.sort_by_key(|(lines, _)| lines.start);
+    if let Some(pair) = changes.windows(2).find(|it| it[0].0.end > it[1].0.start) {
+        return Err(format!("two hunks change line {}", pair[1].0.start + 1));
+    }
+    for (lines, added) in changes.into_iter().rev() {
+        file.splice(lines, added.into_iter().map(String::from));
     }
     Ok(())
+}
+
+/// Whether git may have given the hunk its heading in this very file. Its rule is a setting, but any
+/// rule would have preferred a nearer item of the same kind.
+fn has_its_heading(hunk: &Hunk<'_>, file: &[String]) -> bool {
+    let kind = |line| item(line).filter(|words| words.len() == 2).map(|words| words[0]);
+    let above = &file[..file.len().min(hunk.line.saturating_sub(1))];
+    let is_nearest = |start: usize| {
+        let others = above[start + 1..].iter().filter(|it| opens_item(it, indent(&above[start])));
+        let mut kinds = others.filter(|it| !it.contains(';')).filter_map(|it| kind(it.as_str()));
+        !kinds.any(|it| Some(it) == kind(hunk.heading))
+    };
+    hunk.heading.is_empty()
+        || above.iter().rposition(|it| is_heading(it, hunk)).is_some_and(is_nearest)
+}
+
+/// Git cuts a long heading short.
+fn is_heading(line: &str, hunk: &Hunk<'_>) -> bool {
+    !hunk.heading.is_empty() && line.trim_start().starts_with(hunk.heading)
 }
 
 /// A place is the index of the first line that the hunk would change.
@@ -56,7 +88,7 @@ impl Search<'_> {
         places.sort_by_key(|&at| (Reverse(rank(at)), at.abs_diff(self.expected)));
         let &at = places.first().ok_or("fits nowhere")?;
 
-        let is_whole = self.agreeing(at).count() == self.old.len();
+        let is_whole = self.is_whole(at);
         let is_item_left = || self.file.iter().any(|line| item(line) == self.item);
         if !self.is_in_item(at) && (!is_whole || is_item_left()) {
             let item = self.item.as_deref().unwrap_or_default().join(" ");
@@ -78,6 +110,10 @@ impl Search<'_> {
     fn has(&self, at: usize, index: usize) -> bool {
         let line = (at + index).checked_sub(self.removed.start).and_then(|it| self.file.get(it));
         line.is_some_and(|line| line == self.old[index])
+    }
+
+    fn is_whole(&self, at: usize) -> bool {
+        at <= self.file.len() && self.agreeing(at).count() == self.old.len()
     }
 
     fn agreeing(&self, at: usize) -> impl Iterator<Item = usize> {
@@ -109,20 +145,25 @@ impl Search<'_> {
 
     /// Whether the item that the hunk names, if any, begins above a place, and no other has since.
     fn is_in_item(&self, at: usize) -> bool {
-        let indent = |line: &str| line.len() - line.trim_start().len();
         let is_open = |start: usize| {
-            let mut between = self.file[start + 1..at].iter();
-            !between
-                .any(|it| indent(it) <= indent(&self.file[start]) && opens_item(it.trim_start()))
+            !self.file[start + 1..at].iter().any(|it| opens_item(it, indent(&self.file[start])))
         };
         self.item.is_none()
             || self.file[..at].iter().rposition(|line| item(line) == self.item).is_some_and(is_open)
     }
 }
 
-/// Git's rule for the heading of a hunk, but for the middle of a Rust signature.
-fn opens_item(line: &str) -> bool {
-    line.starts_with(|it: char| it.is_alphabetic() || it == '_') && !line.starts_with("where")
+/// Git's rule for the heading of a hunk, but for the middle of a Rust signature, and with an indent of
+/// up to `depth`.
+fn opens_item(line: &str, depth: usize) -> bool {
+    let text = line.trim_start();
+    indent(line) <= depth
+        && text.starts_with(|it: char| it.is_alphabetic() || it == '_')
+        && !text.starts_with("where")
+}
+
+fn indent(line: &str) -> usize {
+    line.len() - line.trim_start().len()
 }
 
 /// The words that name the block which a line begins, such as `fn save`, whatever its visibility and
@@ -147,8 +188,12 @@ mod tests {
         let patch = format!(
             "--- a/f\n+++ b/f\n@@ -2,7 +2,6 @@ {heading}\n  a\n  b\n  c\n- sync\n  d\n  e\n  f\n"
         );
+        applied(&patch, file)
+    }
+
+    fn applied(patch: &str, file: &str) -> Result<String, String> {
         let mut lines = file.split('|').map(String::from).collect();
-        super::apply(&super::super::parse::edits(&patch)?[0].hunks, &mut lines)?;
+        super::apply(&super::super::parse::edits(patch)?[0].hunks, &mut lines)?;
         Ok(lines.join("|"))
     }
 
@@ -164,6 +209,35 @@ mod tests {
         {
             assert_eq!(patched("fn save() {", file), Ok(file.replace(" sync|", "")));
         }
+    }
+
+    #[test]
+    fn a_diff_fits_the_file_that_it_was_made_from_even_if_that_has_moved_down() {
+        for (hunks, old, new) in [
+            (
+                "@@ -1,2 +1,4 @@| fn save() {|+}|+fn inner() {|  a|@@ -4,3 +6,2 @@ fn save() {|  c|- d| }",
+                "fn save() {| a| b| c| d|}",
+                "fn save() {|}|fn inner() {| a| b| c|}",
+            ),
+            (
+                "@@ -3,4 +3,3 @@ fn len() {|  }|  fn push() {|-  a|  }",
+                "impl Log {| fn len() {| }| fn push() {|  a| }|}",
+                "impl Log {| fn len() {| }| fn push() {| }|}",
+            ),
+        ] {
+            let patch = format!("--- a/f|+++ b/f|{hunks}").replace('|', "\n");
+            for top in ["", "// New.|"] {
+                assert_eq!(applied(&patch, &format!("{top}{old}")), Ok(format!("{top}{new}")));
+            }
+        }
+    }
+
+    /// With `diff=rust`, a constant is no heading.
+    #[test]
+    fn a_diff_fits_its_own_file_whatever_git_takes_for_a_heading() {
+        let patch = "--- a/f\n+++ b/f\n@@ -4,3 +4,2 @@ fn save() {\n  a\n- b\n ];\n";
+        let file = "fn save() {|}|const ALL: &[u8] = &[| a| b|];";
+        assert_eq!(applied(patch, file), Ok(file.replace(" b|", "")));
     }
 
     #[test]
