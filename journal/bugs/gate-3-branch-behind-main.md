@@ -12,7 +12,7 @@ The base was the revision itself.
 
 ## Fix
 
-It is the merge base, which also heeds a merge in progress. A shallow clone that shows none has no base, unless the revision is a parent of `HEAD`. A revision now also wins over a file of the same name.
+It is the merge base, which also heeds a merge in progress. A shallow clone that shows none has no base, unless the revision is a parent of `HEAD`. A revision now also wins over a file of the same name. [fixes-4](fixes-4-named-commit-is-not-the-base.md) later kept the merge base to branches.
 
 ## Cost
 

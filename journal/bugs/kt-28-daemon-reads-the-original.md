@@ -12,7 +12,7 @@ A process that is running already is not traced.
 
 ## Fix
 
-The tracer sees a call to a local socket that the compilation has not bound, or a write to a named pipe. If there was one, any opening of a patched file's original, as inotify reports it, refuses the build. A base's compilation watches the change's files in the same way.
+The tracer sees a call to a local socket that the compilation has not bound, or a write to a named pipe. If there was one, any opening of a patched file's original, as inotify reports it, refuses the build. A base's compilation watches the change's files in the same way. [fixes-7](fixes-7-reader-is-taken-for-a-daemon.md) later narrowed which openings count.
 
 ## Other options
 

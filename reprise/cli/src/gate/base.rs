@@ -7,7 +7,7 @@ use crate::build_choice::BuildChoice;
 use crate::show::note;
 use crate::system_file::{self, ON_TRIAL, RUNTIME_VARIABLE};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_driver::runner::{Build, Process, git, trace};
+use reprise_driver::runner::{Build, Process, git, trace, use_own_sccache};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -45,12 +45,23 @@ impl Base {
         }
     }
 
-    /// The last commit of a revision that the working tree has. What the revision has fixed or broken
-    /// since is no part of the change.
+    /// The last commit of a branch that the change has, or had before it was rewritten. What the branch
+    /// has fixed or broken since is no part of the change. Any other revision means just its commit.
     fn start_of_change(here: &Path, name: &str, commit: String) -> Base {
         let ask = |words: &[&str]| output(git(here).args(words));
-        let in_a_merge = ask(&["merge-base", &commit, "HEAD", "MERGE_HEAD"]);
-        if let Ok(start) = in_a_merge.or_else(|_| ask(&["merge-base", &commit, "HEAD"])) {
+        let is_branch =
+            ask(&["rev-parse", "--symbolic-full-name", "--verify", "--end-of-options", name])
+                .is_ok_and(|it| it.starts_with("refs/heads/") || it.starts_with("refs/remotes/"));
+        if !is_branch {
+            return Base::Commit(commit);
+        }
+        let earlier = ask(&["symbolic-ref", "HEAD"])
+            .and_then(|own| ask(&["rev-list", "--walk-reflogs", "--max-count=1000", &own, "--"]))
+            .unwrap_or_default();
+        let merging = ask(&["rev-parse", "--verify", "MERGE_HEAD"]).unwrap_or_default();
+        let mut words = vec!["merge-base", &commit, "HEAD"];
+        words.extend(merging.lines().chain(earlier.lines()));
+        if let Ok(start) = ask(&words) {
             if start != commit {
                 note(format_args!(
                     "note: the base is {start:.12}, where this branch left `{name}`"
@@ -88,6 +99,7 @@ impl Base {
         make.args(["-c", r#"kill -STOP $$; exec "$0" build --json "$@""#]).arg(&driver);
         make.arg("--state").arg(&state).current_dir(&copy);
         checkout.separate(&mut make, choice.system.is_none());
+        use_own_sccache(&mut make, &checkout.folder)?;
         let mut own = vec![checkout.folder.clone(), state.canonicalize()?, driver.clone()];
         let mut programs = Vec::new();
         match (&choice.system, head.package()) {

@@ -251,6 +251,24 @@ fn a_branch_is_judged_against_where_it_left_its_base() {
 }
 
 #[test]
+fn a_fix_that_an_amended_commit_has_lost_is_missed() {
+    let repository = Repository::new();
+    repository.commit(&repository.buggy());
+    repository.commit(&repository.sound);
+    repository.git("branch pushed");
+    repository.git("tag release");
+    repository.workdir.write("reprise.toml", &repository.buggy());
+    repository.git("commit --amend --allow-empty -am tidy");
+    assert_eq!(repository.origin(1, "pushed"), "introduced");
+
+    // As in CI, where nothing records the amendment.
+    repository.git("checkout --detach");
+    for base in [repository.git("rev-parse pushed").trim(), "release"] {
+        assert_eq!(repository.origin(1, base), "introduced");
+    }
+}
+
+#[test]
 fn a_shallow_clone_blames_nobody_unless_it_shows_where_the_change_began() {
     let repository = Repository::new();
     repository.commit(&repository.buggy());

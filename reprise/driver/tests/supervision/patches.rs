@@ -544,3 +544,48 @@ fn a_running_daemon_may_compile_the_copy_but_not_the_original() {
         assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
     }
 }
+
+/// The build sends a server a request. The patched file's original is opened before or after the answer.
+fn build_beside_a_reader(request: &str, is_before: bool) -> Result<String, BuildError> {
+    use std::io::{BufRead, BufReader, Write};
+    let tree = Tree::empty();
+    project(&tree, "program", "library");
+    let server = std::os::unix::net::UnixListener::bind(tree.path("server")).unwrap();
+    let (original, done) = (tree.path("program/src/main.rs"), tree.path("done"));
+    let script = format!(
+        r#"use std::io::{{Read, Write}};
+        fn main() {{
+            let mut server = std::os::unix::net::UnixStream::connect({:?}).unwrap();
+            writeln!(server, {request:?}).unwrap();
+            server.read_exact(&mut [0]).unwrap();
+            drop(server);
+            while std::fs::remove_file({done:?}).is_err() {{}}
+        }}"#,
+        tree.path("server")
+    );
+    tree.restore("program/build.rs", &script);
+    std::thread::spawn(move || {
+        for mut client in server.incoming().flatten() {
+            BufReader::new(&client).lines().next();
+            is_before.then(|| fs::read(&original).unwrap());
+            client.write_all(b"y").unwrap();
+            std::io::read_to_string(client).unwrap();
+            (!is_before).then(|| fs::read(&original).unwrap());
+            fs::write(&done, "").unwrap();
+        }
+    });
+    tree.run("program", &[tree.patch("src/main.rs", MAIN, PLANTED)])
+}
+
+#[test]
+fn a_reader_is_not_taken_for_a_daemon_that_has_answered_unless_that_was_told_of_the_file() {
+    assert_eq!(build_beside_a_reader("get 1f3a", false).unwrap(), "planted one");
+    let result = build_beside_a_reader("queue main.rs", false);
+    assert!(matches!(result, Err(BuildError::Unpatched { .. })), "{result:?}");
+}
+
+#[test]
+#[should_panic(expected = "a running daemon")]
+fn known_issue_a_reader_is_not_taken_for_a_daemon_that_owes_an_answer() {
+    build_beside_a_reader("get 1f3a", true).unwrap();
+}

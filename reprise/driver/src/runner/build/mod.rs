@@ -27,6 +27,7 @@ pub(super) mod unportable;
 mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};
+pub use daemons::use_own_sccache;
 pub use enclosing::enclosing_function;
 pub use error::BuildError;
 pub use git::{forget_repository, git};

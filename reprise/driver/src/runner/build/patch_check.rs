@@ -5,6 +5,7 @@
 //! changes, the build is refused. A step that cargo does not repeat cannot be traced, so after a
 //! compilation that used the real tree at all, the next one in that slot starts from scratch.
 
+use super::daemons::use_own_sccache;
 use super::error::At;
 use super::git::forget_repository;
 use super::patched::PatchedCopy;
@@ -16,7 +17,6 @@ use super::workspace::Workspace;
 use super::{BuildError, is_of_tester};
 use std::collections::BTreeSet;
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
@@ -186,13 +186,9 @@ impl<'a> PatchCheck<'a> {
 /// A compiler's cache hands work to a daemon, which is not traced if it is running already.
 ///
 /// Cargo takes a `rustc-wrapper` to change no output, and the slot keeps what it has compiled, so
-/// that is left out. A C compiler that runs through sccache starts a short-lived daemon of its own.
+/// that is left out.
 fn keep_work_in_sight(cargo: &mut Command, slot: &Path) -> std::io::Result<()> {
-    cargo.env("RUSTC_WRAPPER", "");
-    let free_port = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?.local_addr()?.port();
-    cargo.env("SCCACHE_SERVER_PORT", free_port.to_string()).env_remove("SCCACHE_SERVER_UDS");
-    cargo.env("SCCACHE_DIR", slot.join("sccache")).env("SCCACHE_IDLE_TIMEOUT", "60");
-    Ok(())
+    use_own_sccache(cargo.env("RUSTC_WRAPPER", ""), slot)
 }
 
 /// What an absolute path names if its last link is followed, and if it is not.

@@ -4,12 +4,13 @@
 //! an `open`, and leaves no mark on a daemon that outlives the compilation. inotify, Landlock and
 //! mount namespaces each lack one of those: see journal/tracing-patched-builds.md.
 
-use super::daemons::{Address, Openings, Sockets};
+use super::daemons::{Address, Calls};
 use libc::{c_int, c_long, c_uint, pid_t};
 use std::collections::{BTreeSet, HashMap};
 use std::ffi::{CStr, OsStr};
 use std::fs::{self, File};
 use std::io::{self, Read};
+use std::mem::offset_of;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::os::unix::process::ExitStatusExt;
@@ -87,12 +88,10 @@ pub fn trace(
     follows: impl Fn(&Process) -> bool + Send,
     watched: &[PathBuf],
 ) -> io::Result<Traced> {
-    let openings = Openings::watch(watched);
-    let (output, Seen { mut uses, sockets }) = run(command, follows)?;
-    let is_pipe = |it: &Use| it.path.symlink_metadata().is_ok_and(|it| it.file_type().is_fifo());
-    let has_used_daemon =
-        sockets.lead_outside() || uses.iter().any(|it| it.access == Access::Write && is_pipe(it));
-    for path in openings.end().filter(|_| has_used_daemon) {
+    let mut calls = Calls::watch(watched);
+    let (output, mut uses) = run(command, follows, &mut calls)?;
+    let has_used_daemon = calls.lead_outside();
+    for path in calls.end() {
         let process = Process { program: "a running daemon".into(), script: None };
         uses.insert(Use { path: path.clone(), access: Access::Read, process });
     }
@@ -103,7 +102,7 @@ pub fn trace(
 pub fn is_possible() -> bool {
     let mut trial = Command::new("sh");
     status_field("self", "TracerPid:") == Some(0)
-        && run(trial.args(["-c", "kill -STOP $$"]), |_| false).is_ok()
+        && run(trial.args(["-c", "kill -STOP $$"]), |_| false, &mut Calls::watch(&[])).is_ok()
 }
 
 fn status_field(process: &str, name: &str) -> Option<pid_t> {
@@ -111,16 +110,11 @@ fn status_field(process: &str, name: &str) -> Option<pid_t> {
     status.lines().find_map(|line| line.strip_prefix(name))?.trim().parse().ok()
 }
 
-#[derive(Default)]
-struct Seen {
-    uses: BTreeSet<Use>,
-    sockets: Sockets,
-}
-
 fn run(
     command: &mut Command,
     follows: impl Fn(&Process) -> bool + Send,
-) -> io::Result<(Output, Seen)> {
+    calls: &mut Calls<'_>,
+) -> io::Result<(Output, BTreeSet<Use>)> {
     // The thread has no other children to wait for, and its end releases any tracee that is left.
     std::thread::scope(|scope| {
         let tracer = scope.spawn(move || {
@@ -131,19 +125,23 @@ fn run(
                     pipe.read_to_end(&mut text).map(|_| text)
                 })
             });
-            let followed = follow(child.id() as pid_t, follows);
+            let followed = follow(child.id() as pid_t, follows, calls);
             if followed.is_err() {
                 child.kill().and_then(|()| child.wait())?;
             }
-            followed.map(|(status, seen)| (status, seen, messages))
+            followed.map(|(status, uses)| (status, uses, messages))
         });
-        let (status, seen, messages) = tracer.join().expect("the tracer does not panic")?;
+        let (status, uses, messages) = tracer.join().expect("the tracer does not panic")?;
         let stderr = messages.map(|it| it.join().expect("reading does not panic")).transpose()?;
-        Ok((Output { status, stdout: Vec::new(), stderr: stderr.unwrap_or_default() }, seen))
+        Ok((Output { status, stdout: Vec::new(), stderr: stderr.unwrap_or_default() }, uses))
     })
 }
 
-fn follow(root: pid_t, follows: impl Fn(&Process) -> bool) -> io::Result<(ExitStatus, Seen)> {
+fn follow(
+    root: pid_t,
+    follows: impl Fn(&Process) -> bool,
+    calls: &mut Calls<'_>,
+) -> io::Result<(ExitStatus, BTreeSet<Use>)> {
     const OPTIONS: c_int = libc::PTRACE_O_TRACESYSGOOD
         | libc::PTRACE_O_TRACECLONE
         | libc::PTRACE_O_TRACEFORK
@@ -154,7 +152,7 @@ fn follow(root: pid_t, follows: impl Fn(&Process) -> bool) -> io::Result<(ExitSt
     let pid = rustix::process::Pid::from_raw(root).expect("a child's ID is positive");
     rustix::process::kill_process(pid, rustix::process::Signal::CONT)?;
 
-    let (mut seen, mut processes) = (Seen::default(), HashMap::new());
+    let (mut uses, mut processes) = (BTreeSet::new(), HashMap::new());
     loop {
         let (thread, status) = wait(0)?;
         let (signal, event) = (libc::WSTOPSIG(status), status >> 16);
@@ -163,20 +161,16 @@ fn follow(root: pid_t, follows: impl Fn(&Process) -> bool) -> io::Result<(ExitSt
         }
         if !libc::WIFSTOPPED(status) {
             if thread == root {
-                return Ok((ExitStatus::from_raw(status), seen));
+                return Ok((ExitStatus::from_raw(status), uses));
             }
             continue;
         }
         let process = processes.entry(thread).or_insert_with(|| Process::of(thread, root));
         let is_call = signal == libc::SIGTRAP | 0x80;
-        let is_entry = |it: &libc::user_regs_struct| it.rax as i64 == -i64::from(libc::ENOSYS);
-        if is_call && let Some(call) = registers(thread).filter(is_entry) {
-            let used = |(path, access)| Use { path, access, process: process.clone() };
-            match call.orig_rax as c_long {
-                libc::SYS_bind => seen.sockets.bound.extend(address_of_call(thread, &call)),
-                libc::SYS_connect => seen.sockets.called.extend(address_of_call(thread, &call)),
-                _ => seen.uses.extend(path_of_call(thread, &call).map(used)),
-            }
+        if is_call && let Some(call) = registers(thread) {
+            let used = is_entry(&call).then(|| path_of_call(thread, &call)).flatten();
+            note_exchange(thread, &call, used.as_ref(), calls);
+            uses.extend(used.map(|(path, access)| Use { path, access, process: process.clone() }));
         }
         let resume = if follows(process) { libc::PTRACE_SYSCALL } else { libc::PTRACE_CONT };
         // This fails only if the thread has been killed, which the next wait reports.
@@ -184,10 +178,61 @@ fn follow(root: pid_t, follows: impl Fn(&Process) -> bool) -> io::Result<(ExitSt
     }
 }
 
-fn address_of_call(thread: pid_t, registers: &libc::user_regs_struct) -> Option<Address> {
-    let mut bytes = vec![0; size_of::<libc::sockaddr_storage>().min(registers.rdx as u32 as usize)];
-    File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, registers.rsi).ok()?;
-    Address::parse(&bytes)
+fn is_entry(registers: &libc::user_regs_struct) -> bool {
+    registers.rax as i64 == -i64::from(libc::ENOSYS)
+}
+
+/// Tells `calls` what a stopped thread does with a socket or a named pipe, if anything.
+fn note_exchange(
+    thread: pid_t,
+    registers: &libc::user_regs_struct,
+    used: Option<&(PathBuf, Access)>,
+    calls: &mut Calls<'_>,
+) -> Option<()> {
+    use libc::*;
+    const BYTES_MAX: u64 = 1 << 16;
+    let &user_regs_struct { rdi, rsi, rdx, rax, orig_rax, .. } = registers;
+    let channel = || PathBuf::from(format!("/proc/{thread}/fd/{}", rdi as c_int));
+    let memory = |address: u64, length: u64| {
+        let mut bytes = vec![0; length.min(BYTES_MAX) as usize];
+        File::open(format!("/proc/{thread}/mem")).ok()?.read_at(&mut bytes, address).ok()?;
+        Some(bytes)
+    };
+    let word = |at: u64| Some(u64::from_ne_bytes(*memory(at, 8)?.first_chunk()?));
+    let gathered = |list: u64, count: u64| {
+        let parts = (list..u64::MAX)
+            .step_by(size_of::<iovec>())
+            .take(count.min(UIO_MAXIOV as u64) as usize);
+        Some(parts.map_while(|at| memory(word(at)?, word(at + 8)?)).flatten().collect())
+    };
+    let field = |offset: usize| word(rsi.checked_add(offset as u64)?);
+    let address = || Address::parse(&memory(rsi, (rdx as u32).into())?);
+    let name = |path: &Path| Address::Name(path.as_os_str().as_bytes().into());
+    #[expect(non_upper_case_globals, reason = "they are libc's")]
+    match orig_rax as c_long {
+        SYS_read | SYS_readv | SYS_recvfrom | SYS_recvmsg | SYS_splice if rax as i64 >= 0 => {
+            calls.receive(&channel())
+        }
+        _ if !is_entry(registers) => {}
+        SYS_bind => calls.bind(address()?),
+        SYS_mknod | SYS_mknodat => calls.bind(name(&used?.0)),
+        SYS_connect => calls.connect(&channel(), address()?),
+        SYS_write | SYS_sendto => calls.send(&channel(), || memory(rsi, rdx)),
+        SYS_writev => calls.send(&channel(), || gathered(rsi, rdx)),
+        SYS_sendmsg => calls.send(&channel(), || {
+            gathered(field(offset_of!(msghdr, msg_iov))?, field(offset_of!(msghdr, msg_iovlen))?)
+        }),
+        SYS_sendfile | SYS_sendmmsg => calls.send(&channel(), || None),
+        _ => {
+            let (path, _) = used.filter(|it| it.1 == Access::Write)?;
+            if path.symlink_metadata().ok()?.file_type().is_fifo() {
+                // The opening alone wakes the pipe's reader.
+                calls.connect(path, name(path));
+                calls.send(path, || None);
+            }
+        }
+    }
+    Some(())
 }
 
 /// The path that a stopped thread is about to use.
@@ -203,9 +248,11 @@ fn path_of_call(thread: pid_t, registers: &libc::user_regs_struct) -> Option<(Pa
             return Some((descriptor(registers.rdi as c_int)?, Access::Listing));
         }
         SYS_open | SYS_stat | SYS_lstat | SYS_access | SYS_readlink | SYS_execve | SYS_chdir
-        | SYS_link => (AT_FDCWD, registers.rdi),
+        | SYS_link | SYS_mknod => (AT_FDCWD, registers.rdi),
         SYS_openat | SYS_openat2 | SYS_newfstatat | SYS_statx | SYS_faccessat | SYS_faccessat2
-        | SYS_readlinkat | SYS_execveat | SYS_linkat => (registers.rdi as c_int, registers.rsi),
+        | SYS_readlinkat | SYS_execveat | SYS_linkat | SYS_mknodat => {
+            (registers.rdi as c_int, registers.rsi)
+        }
         _ => return None,
     };
     let mut text = [0; PATH_MAX as usize];
