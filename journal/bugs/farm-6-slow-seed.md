@@ -22,7 +22,7 @@ Seeds that die with a worker each time are kept apart, so that only the one that
 ## Test
 
 `limits` in `reprise/farm/tests/database`. `a_seed_over_the_run_limit_gets_a_result_that_is_no_pass` in `reprise/cli/tests/farm`. The test
-in `worker/executor/abridge.rs`.
+in `api/abridge.rs`.
 For FARM-3, each part of the fix was undone in turn. Four tests in `limits` fail if no seed is blamed, and two if a limit does not wait for lost seeds.
 The test in `abridge.rs` fails if nothing is cut, but passed when the executor did not call that, so `worker/executor/process.rs` has a test too.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A stored failure may be up to 30 KiB larger.
 
-**Test.** `a_summary_that_is_cut_keeps_the_words_that_tell_two_bugs_apart`, in `reprise/farm/src/worker/executor/abridge.rs`.
+**Test.** `a_summary_that_is_cut_keeps_the_words_that_tell_two_bugs_apart`, in `reprise/farm/src/api/abridge.rs`.

@@ -40,6 +40,7 @@
 //! An error response has a [`ErrorBody`] for its body. Status 503 means "try again, here or
 //! elsewhere".
 
+pub(crate) mod abridge;
 mod bounds;
 mod branch;
 mod campaign;

@@ -24,6 +24,5 @@ mod main_loop;
 mod spool;
 mod uploader;
 
-pub(crate) use executor::abridge::abridge;
 pub use executor::run_helper_if_asked;
 pub use main_loop::{Config, Error, work};

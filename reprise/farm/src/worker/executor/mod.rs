@@ -3,7 +3,6 @@
 //! It reads a [`ExecutorSpec`] and then [`Instruction`]s from its standard input, and writes
 //! pieces of results to its standard output, each a line of JSON.
 
-pub(super) mod abridge;
 mod corpus;
 mod handle;
 mod judge;

@@ -1,7 +1,7 @@
 //! An executor's `main`, and its way of reporting.
 
-use super::abridge::abridge_results;
 use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use crate::api::abridge::abridge_results;
 use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
 use reprise_driver::runner::{Build, Runner};

@@ -1,10 +1,10 @@
 //! Carries out each kind of [`Task`].
 
 use super::Equipment;
-use super::abridge::abridge;
 use super::lending::{self, Limit};
 use super::process::{LeaseError, Report};
 use super::seeds::CampaignSearch;
+use crate::api::abridge::abridge;
 use crate::api::{Assignment, End, Repetition, SHRINKING_MAX, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
 use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
