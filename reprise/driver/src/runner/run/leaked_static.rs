@@ -11,6 +11,9 @@ use super::runner::FRESH;
 use crate::runner::build::Static;
 use reprise_plan::protocol::{Reply, Request, Tracing};
 
+/// How many pairs of a suspect's runs must each have one that differs.
+const DIFFERENCES: usize = 4;
+
 /// A used process whose digest after `event` differs from `fresh`, which fresh processes have.
 struct Suspect {
     process: Process,
@@ -28,17 +31,26 @@ impl Check<'_> {
     ) -> Option<Diagnosis> {
         // A run may abandon an attempt and begin again. `fresh` comes from trials, which stop in the
         // first attempt, but a suspect makes whole runs, which leave the digests of the last.
-        self.attempt(FRESH, Tracing::Off, &mut |_| Ok(())).ok()?;
-        let of_whole_run = self.runner.recording(FRESH).digest_after(event);
+        let mut run_afresh = || {
+            self.attempt(FRESH, Tracing::Off, &mut |_| Ok(())).ok()?;
+            Some(self.runner.recording(FRESH).digest_after(event))
+        };
+        // If this run went astray by chance, every suspect would differ from it.
+        let of_whole_run = run_afresh()?;
+        if run_afresh()? != of_whole_run {
+            return Some(Diagnosis::Chance);
+        }
         slots.into_iter().filter(|&slot| slot != FRESH).find_map(|slot| {
             // It is not put back, since its variables are about to be tampered with.
             let process = self.runner.processes[slot].take()?;
             let mut suspect = Suspect { process, event, fresh: of_whole_run };
             // A rare nondeterminism of another kind can make one run differ, so it must differ
-            // twice.
+            // again and again.
             let mut differs = || self.acts_fresh(&mut suspect, &[]).map(|fresh| !fresh);
-            if !(differs()? && (differs()? || differs()?)) {
-                return None;
+            for _ in 0..DIFFERENCES {
+                if !(differs()? || differs()?) {
+                    return None;
+                }
             }
             // A few fresh processes may have agreed by luck.
             match self.vary_conditions(event, slots)? {
