@@ -232,4 +232,5 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 Each bug that [the audit](audit/README.md) found, and that has been fixed, has a file in [`bugs/`](bugs): how it showed, its cause, the fix, its test, its cost,
 and what a review tried against the fix. A bug with several IDs has one file, which names them all. The files `review-*` are bugs that those reviews found,
 and `check-*` bugs in the checks themselves. [One page](bugs/early-bugs.md) lists those from before the audit. Some fixes hid older planted bugs; see [how those are guarded again](guards-that-new-rules-had-weakened.md).
+[One table](bugs/accounts.md) says what became of each bug that later checks from outside found.
 The findings in other people's software were [run again on the corrected simulator](findings-on-the-corrected-simulator.md).

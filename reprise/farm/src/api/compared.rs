@@ -1,6 +1,6 @@
 //! What a client has concluded from comparing a campaign with its base.
 
-use crate::worker::abridge;
+use super::abridge::abridge;
 use reprise_campaign::Finding;
 use serde::{Deserialize, Serialize};
 
