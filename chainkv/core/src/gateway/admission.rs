@@ -67,6 +67,15 @@ impl Gateway {
         }
     }
 
+    /// Stops reading ahead as soon as room is scarce. One more read from each client might not fit.
+    pub(super) fn push_all_back(&mut self, io: &mut Io<'_>) {
+        if self.room() == Room::Scarce && !core::mem::replace(&mut self.has_pushed_all_back, true) {
+            for connection in self.connections.values_mut() {
+                connection.push_back(io, &self.settings, Room::Scarce);
+            }
+        }
+    }
+
     /// Disconnects the clients with the most buffered input, until the rest fit. Waiting would not
     /// help, since an incomplete request frees no memory until more of it is read.
     pub(super) fn shed(&mut self, io: &mut Io<'_>, protocol: &mut Protocol) {
@@ -85,6 +94,7 @@ impl Gateway {
         if self.ticked_at.replace(now).is_some_and(|last| now.since(last) >= PAUSE) {
             self.connections.values_mut().for_each(|connection| connection.restart_timeouts(now));
         }
+        self.has_pushed_all_back = false;
         let is_due = |(&conn, connection): (&ConnId, &mut Connection)| {
             (connection.tick_pressure() || connection.is_due(now)).then_some(conn)
         };

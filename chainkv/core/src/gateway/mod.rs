@@ -10,6 +10,7 @@ mod access;
 mod admission;
 mod anonymous;
 mod answers;
+mod buffers;
 mod connection;
 mod cursors;
 mod dispatch;
@@ -62,6 +63,8 @@ pub(crate) struct Gateway {
     requests: u64,
     output: Vec<u8>,
     ticked_at: Option<Instant>,
+    /// Whether all clients have been pushed back since then. Only a tick finds one held up for long.
+    has_pushed_all_back: bool,
     pub(crate) metrics: Metrics,
 }
 
@@ -87,6 +90,7 @@ impl Gateway {
             requests: 0,
             output: Vec::new(),
             ticked_at: None,
+            has_pushed_all_back: false,
             metrics: Metrics::default(),
         }
     }
@@ -120,6 +124,7 @@ impl Gateway {
         self.serve(io, protocol, conn, |io, connection, _| {
             connection.receive(io, &settings, bytes)
         });
+        self.push_all_back(io);
         self.shed(io, protocol);
     }
 

@@ -88,6 +88,11 @@ impl Oversized {
         Some(Oversized { bytes: 0, words })
     }
 
+    /// Whether any of it has yet to arrive.
+    pub(super) fn is_unfinished(self) -> bool {
+        self.bytes > 0 || self.words > 0
+    }
+
     /// Moves past as much as `input` has, and gives whether that was all.
     pub(super) fn skip(&mut self, input: &mut &[u8]) -> Result<bool, Malformed> {
         loop {

@@ -2,6 +2,7 @@
 //!
 //! The commands travel as the parts of one, which is applied as a whole.
 
+use super::buffers;
 use super::lanes::Batch;
 use super::request::{BadRequest, check_id};
 use super::resp::{REQUEST_BYTES_MAX, Writer};
@@ -65,6 +66,7 @@ impl Transaction {
             return Err(BadTransaction::SharedId);
         }
         codec::encode(command, &mut self.commands);
+        buffers::trim(&mut self.commands);
         self.keys += command.key_count();
         self.has_reads |= command.is_read();
         self.has_writes |= !command.is_read();

@@ -93,3 +93,115 @@ fn pipelines_whose_replies_wait_are_not_refused_within_their_quota() {
         assert_eq!(replies.matches("+OK").count(), 31 << 10);
     }
 }
+
+/// Clients that send as fast as the node reads, in the rounds and pieces of a real host.
+struct Crowd {
+    pipeline: String,
+    /// How much of it each has sent.
+    clients: Vec<(ConnId, usize)>,
+}
+
+impl Crowd {
+    fn new(rig: &mut Rig, clients: usize, pipeline: String) -> Crowd {
+        Crowd { pipeline, clients: (0..clients).map(|_| (rig.log_in(), 0)).collect() }
+    }
+
+    fn send_round(&mut self, rig: &mut Rig) -> bool {
+        let mut has_sent = false;
+        for (conn, sent) in &mut self.clients {
+            let piece = self.pipeline.as_bytes()[*sent..].chunks(16 << 10).next();
+            if let Some(piece) = piece.filter(|piece| rig.send(*conn, piece)) {
+                (*sent, has_sent) = (*sent + piece.len(), true);
+            }
+        }
+        has_sent
+    }
+
+    fn send_for(&mut self, rig: &mut Rig, seconds: usize) {
+        for _ in 0..seconds * 10 {
+            while self.send_round(rig) {}
+            rig.wait(Span::millis(100));
+        }
+    }
+}
+
+fn with_32_mebibytes() -> Rig {
+    Rig::serving(Settings { client_bytes: 32 << 20, ..Settings::default() })
+}
+
+fn assert_none_refused(rig: &mut Rig) {
+    assert_eq!(rig.metric(r#"evictions_total{reason="overload"}"#), 0, "clients were refused");
+}
+
+/// With no chain, all batches time out together, and all clients begin their next at once.
+fn outrun_the_chain(clients: usize, commands: &str) {
+    let mut rig = with_32_mebibytes();
+    let mut crowd = Crowd::new(&mut rig, clients, commands.repeat((4 << 20) / commands.len()));
+    let bystander = rig.log_in();
+    rig.partition(true);
+    for _ in 0..14 {
+        crowd.send_for(&mut rig, 1);
+        assert_eq!(rig.ask(bystander, "PING\n"), "+PONG\r\n");
+    }
+    assert_none_refused(&mut rig);
+}
+
+fn large_writes(count: usize) -> String {
+    list(&["SET", "k", &"v".repeat(60_000)]).repeat(count)
+}
+
+fn largest_write() -> String {
+    list(&[vec!["MSET"], ["k", &"v".repeat(60_000)].repeat(15)].concat())
+}
+
+#[test]
+fn many_pipelines_of_large_writes_are_slowed_and_not_refused() {
+    [20, 50, 75, 150].into_iter().for_each(|clients| outrun_the_chain(clients, &large_writes(1)));
+    outrun_the_chain(15, &largest_write());
+}
+
+#[test]
+fn many_pipelines_of_large_transactions_are_slowed_and_not_refused() {
+    for (clients, writes) in [(20, 9), (40, 5), (60, 3)] {
+        outrun_the_chain(clients, &format!("MULTI\n{}EXEC\n", large_writes(writes)));
+    }
+}
+
+#[test]
+fn very_many_pipelines_are_all_stopped_before_their_next_read() {
+    [440, 470, 500].into_iter().for_each(|clients| outrun_the_chain(clients, &writes(1)));
+}
+
+#[test]
+#[should_panic(expected = "clients were refused")]
+fn known_issue_a_burst_of_large_requests_displaces_a_pipeline_that_was_read_ahead() {
+    let mut rig = with_32_mebibytes();
+    let mut loaders = Crowd::new(&mut rig, 4, writes(7));
+    let mut latecomers = Crowd::new(&mut rig, 12, largest_write());
+    rig.partition(true);
+    loaders.send_for(&mut rig, 2);
+    latecomers.send_for(&mut rig, 1);
+    assert_none_refused(&mut rig);
+}
+
+#[test]
+fn a_stall_within_a_request_that_is_too_large_does_not_end_its_pipeline() {
+    let large = list(&["SET", "k", &"v".repeat(2 << 20), "NX"]);
+    // Within a word, between two, and within a length.
+    for left in [500_000, 8, 6] {
+        let mut rig = Rig::serving(Settings::default());
+        let (conn, quitter) = (rig.log_in(), rig.log_in());
+        let (first, second) = large.split_at(large.len() - left);
+        send_all(&mut rig, conn, &format!("INCR n\n{first}"));
+        send_all(&mut rig, quitter, first);
+        assert_eq!(first_words(&(rig.ask(conn, "") + &rig.ask(quitter, ""))), ":1 -ERR -ERR");
+        rig.wait(Span::secs(20));
+        assert!(!rig.is_closed(conn));
+        send_all(&mut rig, conn, &format!("{second}INCR n\n"));
+        assert_eq!(first_words(&rig.ask(conn, "")), "-UNAVAILABLE");
+        rig.wait(Span::millis(500));
+        assert!(rig.is_closed(conn));
+        rig.wait(Span::secs(11));
+        assert!(rig.is_closed(quitter));
+    }
+}

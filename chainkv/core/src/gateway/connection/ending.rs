@@ -171,6 +171,7 @@ impl Connection {
     pub(super) fn is_at_boundary(&self, backlog: usize) -> bool {
         self.ending.is_some_and(|ending| ending.boundary == Some(self.bytes_received - backlog))
             && !self.is_in_transaction()
+            && !self.ending.is_some_and(|ending| ending.oversized.is_unfinished())
     }
 
     /// Keeps only the number of the commands that have arrived.

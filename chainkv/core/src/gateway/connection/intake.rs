@@ -5,6 +5,7 @@
 
 use super::{Connection, Eviction, Step};
 use crate::Settings;
+use crate::gateway::buffers::{SMALL_BYTES, with_slack};
 use crate::gateway::resp::REQUEST_BYTES_MAX;
 use crate::io::Io;
 use reprise_host::buggify;
@@ -13,9 +14,6 @@ use reprise_host::buggify;
 /// sender sees no progress until a third of its kernel's buffer is free, which may be this large.
 const PROGRESS_BYTES: usize = 4 << 20;
 const PROGRESS_TICKS: u8 = 4;
-
-/// A buffer beyond this size shrinks as its commands are taken.
-const LARGE_BYTES: usize = 2 * REQUEST_BYTES_MAX;
 
 /// How much of `client_bytes` all clients together have left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,18 +55,14 @@ impl Connection {
         }
     }
 
-    /// Sizes the buffer for its backlog, and for this many more bytes. All of it counts towards
-    /// `client_bytes`, so a long one grows by only an eighth.
+    /// Sizes the buffer for its backlog, and for this many more bytes. Commands that have been taken
+    /// soon give their room back, since they count again in their batch.
     pub(super) fn fit_input(&mut self, more: usize) {
-        let wanted = (self.backlog() + more) / 8 * 9;
-        let needed = self.input.len() + more;
-        let is_outgrown = needed > self.input.capacity() && needed > REQUEST_BYTES_MAX;
-        if is_outgrown || self.consumed >= self.input.len() / 2 {
+        let (wanted, capacity) = (with_slack(self.backlog()) + more, self.input.capacity());
+        if self.input.len() + more > capacity || capacity > with_slack(wanted).max(SMALL_BYTES) {
             self.input.drain(..core::mem::take(&mut self.consumed));
-            self.input.shrink_to(wanted.max(LARGE_BYTES));
-        }
-        if is_outgrown {
-            self.input.reserve_exact(wanted.saturating_sub(self.input.len()));
+            self.input.shrink_to(wanted.max(SMALL_BYTES));
+            self.input.reserve_exact(wanted - self.input.len());
         }
     }
 

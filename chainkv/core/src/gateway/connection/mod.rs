@@ -10,6 +10,7 @@ pub(super) use ending::{Eviction, Step};
 pub(super) use intake::Room;
 
 use super::access::{Denied, Rights};
+use super::buffers;
 use super::cursors::Cursors;
 use super::lanes::{Batch, Path};
 use super::metrics;
@@ -39,9 +40,6 @@ const TURN_BYTES: usize = 32 << 10;
 /// This many of the longest values come to half a megabyte, which keeps an entry's replies under
 /// one.
 const LOGGED_READ_KEYS_MAX: usize = 8;
-
-/// A drained buffer that grew beyond this gives its memory back.
-const IDLE_INPUT_BYTES: usize = 4 << 10;
 
 /// The rest of the node, as far as a connection needs it.
 pub(super) struct Context<'a> {
@@ -326,12 +324,13 @@ impl Connection {
             Writer { output, dialect: self.dialect }.error(Denied::Anonymous);
             self.finished = true;
         }
-        if self.consumed < input.len() || input.capacity() <= IDLE_INPUT_BYTES {
+        if self.consumed < input.len() || input.capacity() <= buffers::SMALL_BYTES {
             self.input = input;
             self.fit_input(0);
         } else {
             self.consumed = 0;
         }
+        batch.iter_mut().for_each(|batch| buffers::trim(&mut batch.load.commands));
         if is_too_large {
             self.end_behind_large_request(io.host.now());
             self.refuse(output, context.metrics);
