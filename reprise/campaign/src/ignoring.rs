@@ -86,8 +86,19 @@ impl Goal {
         Ok(!examined.left_out.is_empty())
     }
 
-    /// Sets a recheck's failures apart if it has found a bug that no examination can tell from an ignored
-    /// one, but that a base once did. Only a later declaration, or its own name, excuses that bug.
+    /// Whether it ignores, not this finding, but a bug that only a base could tell from it.
+    pub(crate) fn ignores_older_twin_of(&self, finding: &Finding) -> bool {
+        // An earlier version's record does not say how much of it the old bug alone would fail.
+        let can_tell = finding.variations.failed_on_base.is_some()
+            || finding.attribution.is_none_or(|it| it.failed_on_base == 0);
+        can_tell
+            && !finding.told_apart_from().is_empty()
+            && self.ignore.iter().any(|it| finding.failure_type.covers(&it.failure_type))
+            && self.ignore.iter().all(|it| it.id != finding.id)
+    }
+
+    /// Sets a recheck's failures apart if it has found such a twin. Only a later declaration, or its own
+    /// name, excuses that bug.
     pub(crate) fn keep_apart(
         &self,
         runner: &mut Runner,
@@ -97,10 +108,9 @@ impl Goal {
     ) -> Result<Recheck, RunError> {
         let others = finding.told_apart_from();
         let Some(failure_type) = recheck.reproduced_as.clone() else { return Ok(recheck) };
-        if others.is_empty()
+        if !self.ignores_older_twin_of(finding)
             || !self.ignores(&failure_type)
             || self.profile_ignores(&failure_type)
-            || self.ignore.iter().any(|it| it.id == finding.id)
         {
             return Ok(recheck);
         }

@@ -34,9 +34,9 @@ pub struct RecheckTask {
 }
 
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
-/// change which bug that is.
-fn rank(finding: &Finding) -> (bool, bool) {
-    (finding.ignored, !finding.shrunk)
+/// change which bug that is. Nor must one that shrinks a twin with no base, and may slip to the old bug.
+fn rank(finding: &Finding) -> (bool, bool, bool) {
+    (finding.ignored, !finding.shrunk, finding.variations.failed_on_base.is_none())
 }
 
 impl RecheckTask {

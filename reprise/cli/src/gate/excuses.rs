@@ -4,43 +4,111 @@
 //! bug's.
 
 use anyhow::{Context as _, Result};
-use reprise_campaign::{Goal, State};
-use reprise_driver::triage::{Attribution, BugOrigin, Change, FindingId, ShrunkFailure, Standing};
-use reprise_plan::{DeclaredBug, Plan};
+use reprise_campaign::{Goal, State, StoredFinding};
+use reprise_driver::runner::{BuildId, RunError};
+use reprise_driver::triage::{
+    Attribution, BugOrigin, Change, FailureType, FindingId, Oracle, ShrunkFailure, Standing,
+    TriageError,
+};
+use reprise_plan::{DeclaredBug, FailureKind, Plan};
 
-/// The origin of a bug that the goal ignores, or `None` if the author has knowingly accepted a new bug.
+/// What its own plan shows of a bug that the goal ignores. Unless it is accepted, its failures are
+/// compared with the base too.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Worth {
+    /// The author has knowingly accepted a new bug.
+    Accepted,
+    /// It has this origin.
+    Judged(Attribution),
+    /// The base refuses the plan, so it excuses other failures that the base cannot run.
+    BeyondBase,
+    /// Nothing, since the plan no longer shows it.
+    Stale,
+}
+
+impl Worth {
+    pub fn attribution(self) -> Option<Attribution> {
+        if let Worth::Judged(attribution) = self { Some(attribution) } else { None }
+    }
+}
+
 /// An old bug that the change has made far likelier is not accepted by declaring it, since its twin would
-/// look the same. It takes `--ignore` of a finding that has been blamed.
-pub fn origin_of_ignored(
+/// look the same. It takes `--ignore` of a finding that was blamed before `--ignore` named it.
+pub fn worth_of_ignored(
     state: &State,
     goal: &Goal,
     id: &FindingId,
-    change: Change<'_>,
-) -> Result<Option<Attribution>> {
-    let (example, was_blamed) = match goal.declaration(id) {
+    (change, base): (Change<'_>, &BuildId),
+) -> Result<Worth> {
+    let (example, was_blamed, was_seen_on_base) = match goal.declaration(id) {
         // Every failure of an inherited bug is compared in the end, so the base's word will do.
         Some(own) if change.base.catalog().known_bugs.iter().any(|it| it.name == own.name) => {
-            return Ok(Some(Attribution::without_variations(BugOrigin::Inherited)));
+            return Ok(Worth::Judged(Attribution::without_variations(BugOrigin::Inherited)));
         }
         Some(_) => {
             let is_named_too = goal.ignore.iter().filter(|it| it.id == *id).count() > 1;
-            (declared_example(id, change)?, is_named_too)
+            (declared_example(id, change)?, is_named_too, false)
         }
         None => {
-            let history = Vec::from_iter(state.history(id)?.into_iter().map(|it| it.finding));
-            let own = history.iter().min_by_key(|it| (it.ignored, !it.shrunk));
-            let was_blamed = history.iter().any(|it| it.attribution.is_some() && it.counts());
-            (own.map(|it| it.example()), was_blamed)
+            let history = state.history(id)?;
+            let example = meant(state, &history, base)?.map(|it| it.finding.example());
+            if let Some(example) = &example
+                && !still_fails(change.head, example)?
+            {
+                return Ok(Worth::Stale);
+            }
+            let was_seen = history.iter().any(|it| it.build_id == *base && !it.finding.ignored);
+            (example, history.iter().any(is_blamed), was_seen)
         }
     };
     let attribution = change.attribute(&example.with_context(|| format!("no plan shows {id}"))?)?;
-    let is_accepted = match attribution.origin {
-        BugOrigin::Inherited => false,
-        BugOrigin::Introduced => was_blamed || attribution.failed_on_base == 0,
-        // With no variations, the base cannot even run its plan.
-        BugOrigin::Undecided => was_blamed || attribution.variations == 0,
-    };
-    Ok((!is_accepted).then_some(attribution))
+    Ok(match attribution.origin {
+        BugOrigin::Introduced | BugOrigin::Undecided if was_blamed => Worth::Accepted,
+        BugOrigin::Introduced if attribution.failed_on_base == 0 && !was_seen_on_base => {
+            Worth::Accepted
+        }
+        BugOrigin::Undecided if attribution.variations == 0 => Worth::BeyondBase,
+        _ => Worth::Judged(attribution),
+    })
+}
+
+/// Blame despite `--ignore` is left out, or running a failed gate again would pass it.
+fn is_blamed(StoredFinding { finding, .. }: &StoredFinding) -> bool {
+    !finding.ignored && finding.attribution.is_some() && finding.counts()
+}
+
+/// The occurrence that a finding's name stands for: the one that was blamed against this base, or else one
+/// on its first build. A hunt of a later build may have given the name to a twin's plan.
+fn meant<'a>(
+    state: &State,
+    history: &'a [StoredFinding],
+    base: &BuildId,
+) -> Result<Option<&'a StoredFinding>> {
+    for blamed in history.iter().filter(|it| is_blamed(it)) {
+        if state.campaign(blamed.campaign)?.goal.base.as_ref() == Some(base) {
+            return Ok(Some(blamed));
+        }
+    }
+    let first = history.iter().rev().min_by_key(|it| it.finding.ignored).map(|it| &it.build_id);
+    let there = history.iter().rev().filter(|it| Some(&it.build_id) == first);
+    Ok(there.min_by_key(|it| (it.finding.ignored, !it.finding.shrunk)))
+}
+
+/// Whether the plan, or one of its variations, has its symptom on the oracle's build.
+fn still_fails(oracle: &dyn Oracle, example: &ShrunkFailure) -> Result<bool> {
+    let own = FailureType::of(&example.failure);
+    for plan in [example.plan.clone()].into_iter().chain(example.variations.plans(oracle.catalog()))
+    {
+        let run = match own.kind {
+            FailureKind::Nondeterminism => oracle.check(&plan),
+            _ => oracle.run(&plan),
+        };
+        let is_refused = matches!(run, Err(TriageError::Run(RunError::Invalid(_))));
+        if !is_refused && run?.failure.is_some_and(|it| own.covers(&FailureType::of(&it))) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn declared_example(id: &FindingId, change: Change<'_>) -> Result<Option<ShrunkFailure>> {

@@ -1,6 +1,6 @@
 //! Compares the failures of a hunt's rounds with the base, and records what comes of that.
 
-use super::excuses::origin_of_ignored;
+use super::excuses::{Worth, worth_of_ignored};
 use crate::ignored::shrunk_example;
 use crate::jobs::{Jobs, interrupted};
 use crate::show::{headline, note};
@@ -32,8 +32,8 @@ pub struct Judge<'a> {
     loan: Option<Arc<Loan>>,
     /// A finding is judged once, though later rounds may list it again.
     judged: BTreeMap<FindingId, Attribution>,
-    /// The same for the bugs that `wanted` ignores. See [`origin_of_ignored`].
-    ignored: BTreeMap<FindingId, Option<Attribution>>,
+    /// The same for the bugs that `wanted` ignores.
+    ignored: BTreeMap<FindingId, Worth>,
 }
 
 impl<'a> Judge<'a> {
@@ -74,7 +74,7 @@ impl<'a> Judge<'a> {
             }
             if finding.ignored {
                 let origins = self.origins_of_ignored(round, &finding.failure_type)?;
-                let origins = origins.into_values().flatten();
+                let origins = origins.into_values().filter_map(Worth::attribution);
                 finding.attribution = origins.min_by_key(|it| it.origin == BugOrigin::Inherited);
                 finding.attribution.inspect(|&it| announce(finding, it));
                 self.judged.extend(finding.attribution.map(|it| (finding.id.clone(), it)));
@@ -119,15 +119,17 @@ impl<'a> Judge<'a> {
         &mut self,
         round: CampaignId,
         failure_type: &FailureType,
-    ) -> Result<BTreeMap<FindingId, Option<Attribution>>> {
+    ) -> Result<BTreeMap<FindingId, Worth>> {
         let (mut origins, wanted) = (BTreeMap::new(), self.wanted);
         for IgnoredFinding { id, .. } in
             wanted.ignore.iter().filter(|it| it.failure_type == *failure_type)
         {
             if !self.ignored.contains_key(id) {
-                let work = |change: Change<'_>| origin_of_ignored(self.state, wanted, id, change);
+                let work = |change: Change<'_>| {
+                    worth_of_ignored(self.state, wanted, id, (change, self.base.id()))
+                };
                 let origin = self.compare(round, id.to_string(), work)?;
-                if origin.is_none() {
+                if origin == Worth::Accepted {
                     note(format_args!(
                         "{:>12} {id} is not the base's, but is ignored as asked",
                         "Compared"
@@ -178,7 +180,7 @@ impl<'a> Judge<'a> {
             return Ok(());
         }
         let origins = self.origins_of_ignored(last, &failure_type)?;
-        let is_accepted = |id: &FindingId| origins.get(id) == Some(&None);
+        let is_accepted = |id: &FindingId| origins.get(id) == Some(&Worth::Accepted);
         old.retain(|id| !is_accepted(id));
         let Some(first) = old.first() else { return Ok(()) };
         let mut runner = Runner::new(self.head);
@@ -193,7 +195,13 @@ impl<'a> Judge<'a> {
                 plans.push(plan);
             }
         }
-        let search = |change: Change<'_>| Ok(change.find_new_bug(&failure_type, &plans)?);
+        let is_beyond_base = origins.values().any(|it| *it == Worth::BeyondBase);
+        let search = |change: Change<'_>| match change.find_new_bug(&failure_type, &plans)? {
+            Some((index, new, attribution)) if attribution.variations > 0 || !is_beyond_base => {
+                Ok(Some((index, change.count_variations(new)?, attribution)))
+            }
+            _ => Ok(None),
+        };
         let found = self.compare(last, format!("the failures of {first}"), search)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;

@@ -61,6 +61,69 @@ fn a_twin_that_the_gate_has_found_counts_until_it_is_fixed_or_ignored_itself() {
     workdir.json(0, &format!("hunt {base} --seeds 0..20 -j1"));
 }
 
+/// A bug like `OLD` that fails one in so many runs of these lots.
+fn stale(lots: &str, one_in: u64) -> String {
+    OLD.replace("0..5000/1", &format!("{lots}/{one_in}"))
+}
+
+#[test]
+fn a_twin_that_is_gone_fails_no_hunt_though_the_old_bug_fails_some_of_its_plans() {
+    let workdir = Workdir::new();
+    let hunt = |name, one_in, twin: &str| {
+        let bugs = [&stale("0..1000", 1), &stale("1000..10000", one_in), twin, DECLARED];
+        format!("hunt {} --seeds 0..20 -j2", workdir.plant(name, &bugs))
+    };
+    let base = hunt("base", 3, "# no twin");
+    let gate = workdir.json(1, &format!("{} --base ./base", hunt("head", 3, TWIN)));
+    for one_in in [2, 4, 5] {
+        workdir.json(0, &hunt("fixed", one_in, "# no twin"));
+        let edited = workdir.json(1, &hunt("edited", one_in, TWIN));
+        assert_eq!(edited["findings"][0]["id"], gate["findings"][0]["id"]);
+    }
+    workdir.json(0, &base);
+}
+
+/// Hunts a build with these bugs, and gives the options of a gate that ignores what that finds.
+fn gate_ignoring(workdir: &Workdir, bugs: &[&str], options: &str) -> String {
+    let found = workdir.json(1, &format!("hunt {} {options} -j2", workdir.plant("first", bugs)));
+    format!("--base ./base --seeds 0..20 -j2 --ignore {}", text(&found["findings"][0]["id"]))
+}
+
+#[test]
+fn a_plain_hunt_of_a_change_does_not_make_an_ignored_finding_excuse_its_twin() {
+    for options in ["--seeds 0..20", "--seeds 0..20 --no-shrink"] {
+        let workdir = Workdir::new();
+        let gate = gate_ignoring(&workdir, &[OLD], options);
+        workdir.plant("base", &[OLD, "# edited"]);
+        let head = workdir.plant("head", &[OLD, TWIN]);
+        workdir.json(1, &format!("hunt {head} {} -j2", one_of(&workdir, 5000..9000)));
+        let failed = workdir.json(1, &format!("hunt {head} {gate}"));
+        assert_eq!(failed["findings"][0]["origin"], "introduced");
+    }
+}
+
+#[test]
+fn an_ignored_finding_whose_plan_is_refused_excuses_its_own_failures_but_not_its_twin() {
+    let workdir = Workdir::new();
+    let gate = gate_ignoring(&workdir, &[OLD, "# draws a spare setting"], "--seeds 0..20");
+    workdir.plant("base", &[OLD]);
+    workdir.json(0, &format!("hunt {} {gate}", workdir.plant("harmless", &[OLD, "# edited"])));
+    let failed = workdir.json(1, &format!("hunt {} {gate}", workdir.plant("head", &[OLD, TWIN])));
+    assert_eq!(failed["findings"][0]["origin"], "introduced");
+}
+
+#[test]
+fn running_a_failed_gate_again_does_not_accept_the_bug() {
+    let (workdir, always) = (Workdir::new(), stale("0..10000", 1));
+    let gate = gate_ignoring(&workdir, &[&always], "--seeds 0..60");
+    workdir.plant("base", &[&stale("0..10000", 12)]);
+    let gate = format!("hunt {} {gate}", workdir.plant("first", &[&always]));
+    for hunt in [&gate, &gate, gate.split(" --ignore").next().unwrap()] {
+        assert_eq!(workdir.json(1, hunt)["findings"][0]["origin"], "introduced");
+    }
+    workdir.json(0, &gate);
+}
+
 #[test]
 fn the_gate_compares_a_failure_that_only_a_recheck_had() {
     let workdir = Workdir::new();

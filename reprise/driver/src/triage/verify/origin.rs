@@ -190,6 +190,13 @@ impl Change<'_> {
         Ok(None)
     }
 
+    /// Adds what a later hunt, which has no base, needs to tell a new bug from its older twin.
+    pub fn count_variations(&self, new: ShrunkFailure) -> Result<ShrunkFailure, TriageError> {
+        let (base, failure_type) = (Lenient(*self), FailureType::of(&new.failure));
+        let variations = new.variations.counted_on([&base, self.head], &failure_type)?;
+        Ok(ShrunkFailure { variations, ..new })
+    }
+
     /// Nondeterminism shows only if a plan runs twice, and cannot be shrunk.
     fn find_new_leak(
         &self,
