@@ -7,8 +7,9 @@ use reprise_campaign::recheck::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records,
 };
 use reprise_campaign::{CampaignId, Finding, Profile, State, StoredFinding};
-use reprise_driver::runner::BuildId;
+use reprise_driver::runner::{Build, BuildId, RunError, Runner};
 use reprise_farm::api::FarmId;
+use reprise_plan::Seed;
 use std::collections::BTreeSet;
 
 pub struct AllEvidence<'a> {
@@ -33,9 +34,10 @@ impl<'a> AllEvidence<'a> {
         let Some(stored) = stored else { return Ok(all) };
         all.local = Evidence::read(&mut state, &stored.finding.id)?;
         all.local.0.iter().try_for_each(|exhibit| check_plans(state, exhibit))?;
-        all.only_on_farm = state.failures_only_on_farm(&all.local)?;
+        let catalog = state.campaign(stored.campaign)?.catalog;
+        all.only_on_farm = state.failures_only_on_farm(&all.local, &catalog)?;
         if let Some(farm) = farm.filter(|farm| all.should_ask(farm, stored)) {
-            all.add(FarmRecords::new(farm, state.campaign(stored.campaign)?.catalog))?;
+            all.add(FarmRecords::new(farm, catalog))?;
         }
         Ok(all)
     }
@@ -71,6 +73,21 @@ impl<'a> AllEvidence<'a> {
     pub fn occurrences(&self) -> impl Iterator<Item = (&BuildId, &Option<Profile>, &Finding)> {
         let local = self.local.occurrences().map(|it| (&it.build_id, &it.profile, &it.finding));
         local.chain(self.remote.occurrences().map(|it| (&it.build_id, &it.profile, &it.finding)))
+    }
+
+    /// The farm's occurrences that belong to other code than a fix: they are of another branch than the
+    /// `subject`, under a profile that the builds before and after the fix both refuse.
+    pub fn foreign(&self, subject: &StoredFinding, builds: [&Build; 2]) -> BTreeSet<String> {
+        let Some(farm) = &self.farm else { return BTreeSet::new() };
+        let own = self.local.occurrences().find(|it| it.campaign == subject.campaign);
+        let here = own.and_then(|it| farm.place(&it.name));
+        let mut runners = builds.map(Runner::new);
+        let elsewhere = self.remote.occurrences().filter(|it| farm.place(&it.name) != here);
+        let refused = elsewhere.filter(|Occurrence { profile, .. }| {
+            let mut plans = runners.iter_mut().map(|it| it.expand(Seed(0), Profile::text(profile)));
+            plans.all(|it| matches!(it, Err(RunError::Invalid(_))))
+        });
+        refused.map(|it| it.name.clone()).collect()
     }
 
     /// What a verdict of `fixed` covers.

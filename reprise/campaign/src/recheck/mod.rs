@@ -7,6 +7,7 @@
 
 mod evidence;
 mod fix;
+mod on_farm;
 mod recorded_plans;
 mod run;
 mod task;
@@ -16,6 +17,7 @@ pub use evidence::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
 };
 pub use fix::{Conclusion, FixCheck, nondeterminism};
+pub use on_farm::OnFarm;
 pub use recorded_plans::{PlanSource, RecordedPlans};
 pub use task::RecheckTask;
 pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
@@ -53,9 +55,9 @@ pub struct Recheck {
     /// Whether that `verify` was the user's own. A farm's holds only for builds that have its commit.
     #[serde(default)]
     pub is_verified_by_user: bool,
-    /// How many failures of the finding a farm had chosen its sample from.
+    /// The failures of the finding that a farm had chosen its sample from.
     #[serde(default)]
-    pub failures_on_farm: u64,
+    pub on_farm: OnFarm,
     /// Why a farm's workers could not make it, if they could not.
     pub error: Option<String>,
 }
@@ -94,7 +96,7 @@ impl Recheck {
             outside: None,
             gone_on: None,
             is_verified_by_user: false,
-            failures_on_farm: 0,
+            on_farm: OnFarm::default(),
             error: None,
         }
     }
@@ -104,7 +106,7 @@ impl Recheck {
         Recheck {
             gone_on: task.gone_on.clone(),
             is_verified_by_user: task.verified.is_some(),
-            failures_on_farm: task.failures_on_farm,
+            on_farm: task.on_farm.clone(),
             ..Recheck::new(task.finding.id.clone())
         }
     }

@@ -51,9 +51,9 @@ impl<'a> RecordedPlans<'a> {
         self.source.total.saturating_sub(self.repeated + self.left_out)
     }
 
-    /// Whether some failures of the [optional](PlanSource::optional) occurrences could not be run.
-    pub fn has_left_some_out(&self) -> bool {
-        self.left_out > 0
+    /// How many failures of the [optional](PlanSource::optional) occurrences could not be run.
+    pub fn left_out(&self) -> usize {
+        self.left_out
     }
 
     fn take_in(&mut self, mut page: RecordedFailures) {

@@ -1,5 +1,6 @@
 //! The plans that a finding keeps for later hunts.
 
+use super::OnFarm;
 use super::evidence::{Covered, Occurrence, RecordedFailures, run_id};
 use crate::{Finding, Profile};
 use reprise_driver::runner::BuildId;
@@ -28,9 +29,9 @@ pub struct RecheckTask {
     /// What that verdict has covered, if it was the user's own `verify`, and not a farm's.
     #[serde(default)]
     pub verified: Option<Covered>,
-    /// As in [`Recheck::failures_on_farm`](super::Recheck::failures_on_farm).
+    /// As in [`Recheck::on_farm`](super::Recheck::on_farm).
     #[serde(default)]
-    pub failures_on_farm: u64,
+    pub on_farm: OnFarm,
 }
 
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
@@ -58,7 +59,7 @@ impl RecheckTask {
             seen_on: history.iter().map(|it| (it.build_id.clone(), it.finding.seeds)).collect(),
             gone_on: None,
             verified: None,
-            failures_on_farm: 0,
+            on_farm: OnFarm::default(),
         })
     }
 

@@ -3,12 +3,14 @@
 use super::State;
 use super::column::{Json, json};
 use crate::guided::failure_id;
-use crate::recheck::{Covered, Evidence, Occurrence, RecordedFailures, Records, occurrence_name};
-use crate::{CampaignId, Error, Origin, Recheck, RecheckTask, StoredFinding};
+use crate::recheck::{
+    Covered, Evidence, Occurrence, OnFarm, RecordedFailures, Records, occurrence_name,
+};
+use crate::{CampaignId, Error, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 /// A verdict of `fixed`.
 struct Fix {
@@ -109,32 +111,33 @@ impl State {
         }))
     }
 
-    /// How many failures of a finding, at least, a farm has recorded in campaigns of which there is no
-    /// copy here. The rechecks in the copies that are here tell that.
-    pub fn failures_only_on_farm(&self, evidence: &Evidence<CampaignId>) -> Result<u64, Error> {
-        let (mut copies, mut missing) = (BTreeMap::new(), 0);
+    /// How many failures of a finding a farm has recorded of which no copy is known to be here. The
+    /// rechecks in the copies of its system's hunts tell that, whether those passed or not.
+    pub fn failures_only_on_farm(
+        &self,
+        evidence: &Evidence<CampaignId>,
+        catalog: &Catalog,
+    ) -> Result<u64, Error> {
+        let (mut ids, mut copied, mut records) = (BTreeSet::new(), Covered::default(), self);
         for Occurrence { campaign, finding, .. } in evidence.occurrences() {
+            let names = finding.aliases.iter().chain([&finding.id]);
+            ids.extend(names.clone().cloned());
             let Some(origin) = self.origin(*campaign) else { continue };
-            let mut rechecks = self.rechecks(*campaign)?;
-            rechecks.retain(|it| finding.is_called(&it.id) || it.has_remained_as(finding));
-            for Recheck { id, failures_on_farm, .. } in rechecks {
-                if !copies.contains_key(&id) {
-                    copies.insert(id.clone(), self.copied_failures(&id)?);
-                }
-                let earlier = copies[&id].iter().filter(|(other, _)| {
-                    other.name != origin.name && other.submitted <= origin.submitted
-                });
-                missing =
-                    missing.max(failures_on_farm.saturating_sub(earlier.map(|it| it.1).sum()));
-            }
+            copied.0.extend(names.map(|id| (occurrence_name(&origin.name, id), finding.seeds)));
+            let rechecks = records.failed_rechecks(*campaign)?.into_iter();
+            ids.extend(rechecks.filter(|it| it.has_remained_as(finding)).map(|it| it.id));
         }
-        Ok(missing)
-    }
-
-    /// How many failures of a finding each copy of a farm's campaign has.
-    fn copied_failures(&self, id: &FindingId) -> Result<Vec<(Origin, u64)>, Error> {
-        let copied = |it: StoredFinding| Some((self.origin(it.campaign)?, it.finding.seeds));
-        Ok(self.history(id)?.into_iter().filter_map(copied).collect())
+        let hunts =
+            self.campaigns()?.into_iter().filter(|it| it.catalog.is_of_same_system(catalog));
+        let (hunts, mut on_farm) = (BTreeSet::from_iter(hunts.map(|it| it.id)), OnFarm::default());
+        for id in ids {
+            let query = "SELECT campaign, recheck FROM rechecks WHERE finding = ?";
+            let mut rechecks: Vec<(CampaignId, Recheck)> =
+                self.rows(query, [Json(&id)], |row| Ok((row.get(0)?, json(row, 1)?)))?;
+            rechecks.retain(|(campaign, _)| hunts.contains(campaign));
+            rechecks.into_iter().for_each(|(_, it)| on_farm.merge(it.on_farm));
+        }
+        Ok(on_farm.beyond(&copied))
     }
 }
 

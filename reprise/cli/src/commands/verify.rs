@@ -126,14 +126,19 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
     };
     let mut unread = None;
-    let concluded = {
+    let foreign = match (&stored, &before) {
+        (Some(stored), Some(before)) => evidence.foreign(stored, [before, &after]),
+        _ => BTreeSet::new(),
+    };
+    let (concluded, left_out) = {
         let source = PlanSource {
             total,
             pages: &mut evidence.pages().map_while(|it| it.map_err(|it| unread = Some(it)).ok()),
             builds: &|id| build_that_failed(cx, farm.as_ref(), id),
-            optional: &BTreeSet::new(),
+            optional: &foreign,
         };
-        check.conclude(&mut RecordedPlans::new(source, (plan, former), &after))
+        let mut recorded = RecordedPlans::new(source, (plan, former), &after);
+        (check.conclude(&mut recorded), recorded.left_out() as u64)
     };
     let Conclusion { seen, not_rerun, is_incomplete, fresh_error } =
         concluded.with_context(|| named.to_string())?;
@@ -146,7 +151,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
 
     if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed) {
         let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
-        state.close_finding(&stored.finding.id, after.id(), &evidence.covered(), &others)?;
+        let mut covered = evidence.covered();
+        covered.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
+        state.close_finding(&stored.finding.id, after.id(), &covered, &others)?;
     }
     let gap = is_incomplete.then(|| describe_gap(not_rerun, evidence.only_on_farm));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
@@ -163,7 +170,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         }
     }
     answer.json["runs_on_farm"] = runs_on_farm.into();
-    answer.json["failures_not_rerun"] = not_rerun.into();
+    answer.json["failures_not_rerun"] = (not_rerun + left_out).into();
+    if left_out > 0 {
+        answer.text += &show::paragraph(&format!(
+            "This says nothing of {} on other branches, whose profile neither build accepts.",
+            counted(left_out, "recorded failure")
+        ));
+    }
     let stem = format!("{name}-on-{}", after.id().short());
     if let Some(Counterexample { plan, .. }) = &seen.counterexample {
         answer.json["failing_plan"] = keep(cx, &stem, plan, &after, &mut answer.text)?.into();
@@ -288,8 +301,8 @@ fn answer(
 fn describe_gap(not_rerun: u64, only_on_farm: u64) -> String {
     if only_on_farm > 0 {
         return format!(
-            "The bug does not show, but this state directory lacks at least {} that its farm has. \
-             Verify again with --farm.",
+            "The bug does not show, but this state directory is not known to have {} that its \
+             farm has. Verify again with --farm.",
             counted(only_on_farm, "recorded failure")
         );
     }

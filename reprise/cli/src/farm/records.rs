@@ -7,7 +7,7 @@ use reprise_campaign::guided::may_be_failure_id;
 use reprise_campaign::recheck::{Occurrence, Records, occurrence_name};
 use reprise_campaign::{Import, Recheck, SeedRange};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::FarmId;
+use reprise_farm::api::{FarmId, Source};
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::BTreeMap;
 
@@ -16,6 +16,16 @@ pub struct FarmRecords<'a> {
     farm: &'a Farm,
     catalog: Catalog,
     campaigns: BTreeMap<FarmId, Excerpt>,
+    /// Where each occurrence was met, by its name.
+    places: BTreeMap<String, Place>,
+}
+
+/// Whose code a campaign has hunted.
+#[derive(PartialEq)]
+pub enum Place {
+    Branch(String),
+    /// That of a user, on no branch.
+    User(String),
 }
 
 /// What a campaign has of the findings that were asked for.
@@ -29,7 +39,12 @@ struct Excerpt {
 
 impl<'a> FarmRecords<'a> {
     pub fn new(farm: &'a Farm, catalog: Catalog) -> Self {
-        FarmRecords { farm, catalog, campaigns: BTreeMap::new() }
+        FarmRecords { farm, catalog, campaigns: BTreeMap::new(), places: BTreeMap::new() }
+    }
+
+    /// That of an occurrence which has been read.
+    pub fn place(&self, occurrence: &str) -> Option<&Place> {
+        self.places.get(occurrence)
     }
 
     fn read(&mut self, campaign: FarmId, id: &FindingId) -> Result<Option<Occurrence<FarmId>>> {
@@ -59,6 +74,11 @@ impl<'a> FarmRecords<'a> {
         excerpt.plans.extend(seeds.iter().filter_map(|seed| plans.remove_entry(seed)));
         excerpt.seeds.insert(finding.id.clone(), seeds);
         let name = occurrence_name(&status.name(), &finding.id);
+        let place = match Source::branch_of(&status.source) {
+            "" => Place::User(status.owner),
+            branch => Place::Branch(branch.into()),
+        };
+        self.places.insert(name.clone(), place);
         Ok(Some(Occurrence { campaign, name, build_id, profile: goal.profile, finding }))
     }
 }

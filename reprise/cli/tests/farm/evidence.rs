@@ -60,6 +60,62 @@ fn a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm(clu
     }
 }
 
+#[test]
+fn the_copy_of_a_hunt_that_passed_shows_that_failures_are_missing() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let id = first_id(&cluster.json(1, &format!("hunt {old} --seeds 0..2")));
+    let other = cluster.json(1, &format!("hunt {old} --seeds 10..20 --state ci"));
+    cluster.json(0, &format!("hunt {clean} --seeds 0..2"));
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    assert_eq!(workdir.json(3, &verify)["failures_not_rerun"], 10);
+    cluster.run(&format!("report {}", text(&other["campaign"])));
+    workdir.json(0, &verify);
+}
+
+#[test]
+fn the_copy_of_a_colleagues_hunt_does_not_make_up_for_missing_failures() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, bob) = (workdir.plant("old", &[ALWAYS]), cluster.make_token("colleague", "user"));
+    cluster.json(1, &format!("hunt {old} --seeds 10..20 --state ci"));
+    let bobs = cluster.start_as(&bob, &format!("hunt {old} --seeds 30..50 --state bob"));
+    let bobs = bobs.finish().json(1);
+    let id = first_id(&cluster.json(1, &format!("hunt {old} --seeds 0..2")));
+    cluster.run(&format!("report {}", text(&bobs["campaign"])));
+    assert_eq!(list(&workdir.json(0, "campaigns")["campaigns"]).len(), 2);
+    workdir.plant("clean", &[]);
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    assert_eq!(workdir.json(3, &verify)["failures_not_rerun"], 10);
+}
+
+#[test]
+fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, bob) = (workdir.plant("old", &[ALWAYS]), cluster.make_token("colleague", "user"));
+    let hunt = format!("hunt {old} --seeds 0..5 --branch main --commit bbbbbbb");
+    let id = first_id(&cluster.json(1, &hunt));
+    workdir.plant("clean", &[]);
+    workdir.plant("topic", &["# draws a spare setting", ALWAYS]);
+    workdir.write("spare.toml", "duration = '1s'\nsettings.spare = 7");
+    // Or his finding would have another name.
+    cluster.start_as(&bob, &format!("hunt {old} --seeds 5..8 --state bob")).finish().json(1);
+    let hunt_as_bob = |options| {
+        let hunt = format!("hunt --build ./topic --profile spare.toml --state bob {options}");
+        cluster.start_as(&bob, &hunt).finish().json(1);
+    };
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+
+    hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
+    assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
+    // Here it is the edit that makes the build refuse them.
+    cluster.json(3, &format!("{verify} --before ./topic"));
+    hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
+    cluster.json(3, &verify);
+}
+
 /// Has the farm judge a build as the fix on `main` of a bug whose failures are all a topic branch's.
 /// Gives the finding's labels on the two.
 fn judge(cluster: &Cluster, topic: &str, fix: &str) -> [Value; 2] {

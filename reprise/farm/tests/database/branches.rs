@@ -1,6 +1,7 @@
 //! A branch's standing hunt, and what becomes of its findings.
 
 use crate::farm::*;
+use crate::findings::verified_tasks;
 use reprise_campaign::Label;
 use reprise_driver::runner::BuildId;
 use reprise_farm::api::{
@@ -32,6 +33,7 @@ on_both_databases!(
     the_farms_verdict_does_not_become_a_users_own,
     a_fix_is_verified_with_4096_failures_of_a_lone_campaign,
     the_failures_behind_a_fix_of_layout_10_are_rechecked,
+    what_a_user_had_verified_under_layout_10_stays_closed,
     the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full,
     a_bug_that_has_got_a_second_name_is_not_announced_again,
     a_second_bug_with_the_same_symptom_is_announced,
@@ -275,17 +277,45 @@ fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabas
     );
 }
 
+/// Takes away what that layout did not have, and opens the database again.
+fn upgrade_from_layout_10(team: &Team) {
+    team.farm.database.execute(
+        r#"ALTER TABLE comparisons DROP COLUMN covered; UPDATE farm SET layout = 10;
+           UPDATE rechecks SET still_fails = 0 WHERE recheck NOT LIKE '%"gone_on":null%';
+           UPDATE rechecks SET recheck =
+               replace(replace(recheck, '"is_verified_by_user":', '"a":'), '"on_farm":', '"b":');
+           UPDATE jobs SET subject =
+               replace(replace(subject, '"verified":', '"a":'), '"on_farm":', '"b":')"#,
+    );
+    Database::open(&team.farm.database.location()).unwrap();
+}
+
+fn what_a_user_had_verified_under_layout_10_stays_closed(database: TestDatabase) {
+    let mut team = Team::new(database);
+    let found = team.hunt("ann", 5, "main");
+    let mut tasks = verified_tasks(&team.farm, found);
+    tasks[0].gone_on = Some(build_of(8).0);
+    team.submit("ann", 8, |it, _| it.rechecks = tasks.clone());
+    team.work();
+    assert!(team.on("main").fix.is_some());
+    // Both hunts are from empty state directories, and the second is waiting during an upgrade.
+    upgrade_from_layout_10(&team);
+    for is_waiting in [false, true] {
+        let id = team.submit("ann", 8, |_, _| {});
+        if is_waiting {
+            upgrade_from_layout_10(&team);
+        }
+        team.work();
+        assert!(team.farm.db.results(id).unwrap().rechecks[0].is_closed_by_user());
+        assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
+    }
+}
+
 fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {
     let mut team = with_a_finding(database);
     team.push(8);
     recheck_on_top_of(&mut team, 8);
-    team.farm.database.execute(
-        r#"ALTER TABLE comparisons DROP COLUMN covered; UPDATE farm SET layout = 10;
-           UPDATE rechecks SET still_fails = 0,
-               recheck = replace(recheck, '"is_verified_by_user":false,"failures_on_farm":2,', '')
-           WHERE recheck NOT LIKE '%"gone_on":null%'"#,
-    );
-    Database::open(&team.farm.database.location()).unwrap();
+    upgrade_from_layout_10(&team);
     assert!(team.on("main").fix.is_some());
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
     assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));

@@ -135,7 +135,7 @@ fn hunt_for(
 }
 
 /// The rechecks of a state directory that has copied this campaign, and has verified every fix.
-fn verified_tasks(farm: &Farm, campaign: FarmId) -> Vec<RecheckTask> {
+pub fn verified_tasks(farm: &Farm, campaign: FarmId) -> Vec<RecheckTask> {
     let copy = farm.db.export(campaign).unwrap();
     let task = |(finding, _): (Finding, _)| {
         let build_id = copy.build_id.clone();

@@ -8,7 +8,7 @@ mod results;
 
 pub(crate) use evidence::Case;
 pub(crate) use rechecks::{
-    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck,
+    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck, own_failures,
 };
 
 use crate::api::{FarmId, Status};

@@ -10,7 +10,7 @@ use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
 use crate::database::tracking::{lacking_their_fixes, verified_fix};
 use crate::database::{Error, Settings};
-use reprise_campaign::recheck::{Covered, Occurrence, Records};
+use reprise_campaign::recheck::{Covered, Occurrence, OnFarm, Records};
 use reprise_campaign::{Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -71,8 +71,8 @@ impl OwnFinding {
         self.occurrences[0].summary.campaign
     }
 
-    fn failures(&self) -> u64 {
-        self.occurrences.iter().map(|it| it.summary.seeds).sum()
+    fn on_farm(&self) -> OnFarm {
+        OnFarm::of(self.occurrences.iter().map(|it| (&*it.name, it.summary.seeds)))
     }
 
     /// The build on which the owner has verified a fix of all its failures. A state directory knows that
@@ -226,14 +226,29 @@ fn own_findings(
     for (own, latest) in findings.iter_mut().zip(latest) {
         if let Some((campaign, recheck)) = latest.rows()?.pop() {
             own.rechecked_in = Some(campaign);
-            let holds =
-                |it: &Recheck| it.is_closed_by_user() && it.failures_on_farm >= own.failures();
+            let holds = |it: &Recheck| {
+                it.is_closed_by_user() && it.on_farm.failures() >= own.on_farm().failures()
+            };
             own.gone_on =
                 serde_json::from_str(&recheck).ok().filter(holds).and_then(|it| it.gone_on);
         }
     }
     findings.sort_by_key(|it| (it.gone_on.is_some(), it.rechecked_in));
     Ok(findings)
+}
+
+/// An owner's failures of a finding, up to those of the campaign `seen_in`.
+pub(crate) fn own_failures(
+    sql: &mut Sql,
+    owner: &str,
+    (finding, seen_in): (&FindingId, FarmId),
+) -> Result<OnFarm, Error> {
+    let query = "SELECT campaign, summary FROM findings JOIN campaigns ON campaigns.id = campaign
+                 WHERE findings.id = $1 AND campaign <= $2 AND owner = $3";
+    let rows = sql.rows(query, values![&*finding.0, seen_in, owner])?;
+    let catalog = &catalog(sql, seen_in)?;
+    let own = by_finding(&mut FarmRecords { sql, catalog }, rows)?;
+    Ok(own.first().map(OwnFinding::on_farm).unwrap_or_default())
 }
 
 /// Occurrences, each with its campaign.
@@ -318,7 +333,7 @@ fn task(
             (Some(build), None)
         }
     };
-    task.failures_on_farm = own.failures();
+    task.on_farm = own.on_farm();
     submitted.into_iter().for_each(|submitted| task.merge(submitted));
     Ok(Some(task))
 }

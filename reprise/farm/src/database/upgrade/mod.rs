@@ -7,6 +7,7 @@ mod branches;
 mod leases;
 mod rechecks;
 mod to_8;
+mod verified;
 
 use crate::database::sql::{Json, Sql, values};
 use crate::database::transaction::Transaction;
@@ -36,6 +37,7 @@ pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
     if layout < 10 {
         branches::upgrade(sql)?;
     }
+    verified::upgrade(sql)?;
     Ok(true)
 }
 

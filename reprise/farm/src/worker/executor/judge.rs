@@ -73,7 +73,7 @@ fn on_later(
     };
     Ok(match check.conclude(&mut recorded)?.seen.verdict {
         Verdict::NotFixed => Presence::Present,
-        Verdict::Fixed if recorded.has_left_some_out() => Presence::AbsentFromBranch,
+        Verdict::Fixed if recorded.left_out() > 0 => Presence::AbsentFromBranch,
         Verdict::Fixed => Presence::Absent,
         Verdict::Inconclusive => Presence::Undecided,
     })

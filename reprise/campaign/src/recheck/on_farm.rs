@@ -1,0 +1,55 @@
+//! What a farm's recheck tells a state directory of failures that this may have no copies of.
+
+use super::Covered;
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+
+/// Every recheck stores its names, and a finding may occur in every hunt.
+const NAMES_MAX: usize = 256;
+
+/// The failures of a finding from which a farm has chosen a recheck's sample.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OnFarm {
+    /// How many each of the latest occurrences had, by its name.
+    named: BTreeMap<String, u64>,
+    /// How many the others had.
+    earlier: u64,
+}
+
+impl OnFarm {
+    /// Those of these occurrences, the latest first.
+    pub fn of<'a>(occurrences: impl Iterator<Item = (&'a str, u64)>) -> OnFarm {
+        let mut failing = occurrences.filter(|&(_, failures)| failures > 0);
+        let named = failing.by_ref().take(NAMES_MAX).map(|(name, it)| (name.into(), it)).collect();
+        OnFarm { named, earlier: failing.map(|(_, failures)| failures).sum() }
+    }
+
+    /// How many there are.
+    pub fn failures(&self) -> u64 {
+        self.beyond(&Covered::default())
+    }
+
+    /// Takes in what another recheck tells.
+    pub fn merge(&mut self, other: OnFarm) {
+        self.earlier = self.earlier.max(other.earlier);
+        for (name, failures) in other.named {
+            let known = self.named.entry(name).or_default();
+            *known = failures.max(*known);
+        }
+    }
+
+    /// How many are not known to be among these.
+    pub fn beyond(&self, Covered(known): &Covered) -> u64 {
+        let lacking =
+            self.named.iter().map(|(name, it)| it.saturating_sub(*known.get(name).unwrap_or(&0)));
+        lacking.fold(self.earlier, u64::saturating_add)
+    }
+}
+
+#[test]
+fn no_surplus_makes_up_for_failures_that_are_missing_or_have_no_name() {
+    let names = Vec::from_iter((0..NAMES_MAX + 2).map(|it| it.to_string()));
+    let on_farm = OnFarm::of(names.iter().map(|it| (&**it, 3)));
+    let known = Covered(names[1..NAMES_MAX].iter().map(|it| (it.clone(), 9)).collect());
+    assert_eq!((on_farm.failures(), on_farm.beyond(&known)), (3 * names.len() as u64, 9));
+}
