@@ -15,7 +15,7 @@ What failed:
 - A random ID for each directory. It takes a rollback past a wipe for a replacement, and five fault tests then waited for a person though a replica was intact.
 - Naming only the chain's members. A node that confirmed a spare from outside the chain, and was left out of the next quorum, never learned of it.
 
-Two machines with the same machine ID, path and peer address are one place. The old one's return is then a rollback.
+Two machines with the same machine ID, path and peer address were one place, until [places-2](places-2-replacement-in-the-same-place.md).
 
 ## Cost
 Disk format 4 and protocol 11. One more sync in a chain change that names a new place. Blank and replaced disks that make three wait for a person.

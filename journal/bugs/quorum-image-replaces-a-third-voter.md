@@ -14,7 +14,7 @@ A log records the place of its last START. In another place it counts as blank a
 Rejected by argument: detecting that the image is old. An idle cluster's image lacks nothing, and old disks in their own places must go on without an operator.
 
 ## Cost
-Moving three or four nodes at once needs `recover`. So may moving all five, if they crash while they form their first chain.
+Moving three or four nodes at once needs `recover`.
 
 ## Test
 `two_empty_disks_and_an_image_do_not_replace_three_voters`, in `chainkv/server/tests/processes/machines.rs`.

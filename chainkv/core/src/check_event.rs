@@ -2,6 +2,7 @@
 
 use crate::{BootId, Chain, Epoch, Lineage, LineageId, Position, ReadId, RequestId};
 use alloc::boxed::Box;
+use alloc::vec::Vec;
 use reprise_host::{ConnId, NodeId};
 
 /// What a replica says that it did. Checks use these only as hints of where to look, and verify
@@ -50,8 +51,10 @@ pub enum CheckEvent {
     },
     /// As the tail, it took a lease from this renewal round.
     LeaseGranted { round: u64 },
-    /// It accepted an operator's order to recover.
-    Ordered,
+    /// It accepted an operator's order to recover, which named these processes in this order.
+    Ordered(Vec<BootId>),
+    /// As a proposer, it named these nodes' places in the CONFIRM of this epoch.
+    PlacesNamed { epoch: Epoch, places: Vec<(NodeId, u64)> },
     /// As a proposer with a sealed quorum, it picked the chain of this epoch, whose START follows `log`.
     ChainPicked { epoch: Epoch, lineage: LineageId, log: Position },
     /// As the head, it began a lineage, with the chain that it is about to start.

@@ -14,8 +14,8 @@ pub struct Config {
     pub node: NodeId,
     /// Written to disk, so that a directory of another cluster is refused.
     pub cluster: u64,
-    /// Stands for the machine, the directory's path and the peer address, which no two processes can
-    /// hold at once.
+    /// Stands for the machine, the directory's path and the peer address. Two processes can hold it at
+    /// once only on exact clones of a machine.
     pub place: u64,
     /// What [`Replica::ended_lineages`](crate::Replica::ended_lineages) last gave on this machine. It is
     /// kept outside the directory, to outlast the loss of that.

@@ -55,7 +55,7 @@ pub use message::{
 pub use processes::Processes;
 pub use protocol::{Role, Wait};
 pub use replica::Replica;
-pub use roster::Roster;
+pub use roster::{Joined, Roster};
 pub use settings::{SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Contents, DISK_VERSION, Lane, Provenance, Recovered, SegmentFormat,

@@ -5,8 +5,8 @@ use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
 use crate::{
-    BootId, Chain, Entry, Epoch, Lineage, LineageId, Member, NODES, Position, Processes, RequestId,
-    Route, codec,
+    BootId, Chain, Entry, Epoch, Joined, Lineage, LineageId, Member, NODES, Position, Processes,
+    RequestId, Route, codec,
 };
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -132,7 +132,7 @@ pub struct Status {
     pub place: u64,
     /// The epoch of the last START that its disk logged as a member, and the place in which it did.
     /// Formats before 4 did not record that.
-    pub joined: Option<(Epoch, u64)>,
+    pub joined: Joined,
     /// Its machine has served after a recovery that ended this lineage, so a disk must have been lost.
     pub lacks_recovery: bool,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.

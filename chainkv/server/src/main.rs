@@ -5,6 +5,7 @@ mod commands;
 mod config;
 mod credentials;
 mod machine;
+mod place;
 mod supervisor;
 mod terminal;
 

@@ -275,8 +275,8 @@ impl System for ChainKv {
                 if self.workload.has_begun() {
                     self.checks.chains.end_first_boot();
                 }
-                if matches!(event, CheckEvent::Ordered) {
-                    self.runbook.obeyed_orders += 1;
+                if let CheckEvent::Ordered(order) = event {
+                    self.runbook.obeyed_orders += u32::from(!self.workload.is_order_at_rest(order));
                     if self.workload.has_forced() || self.runbook.has_ordered {
                         self.checks.excuse_delays(now);
                     }

@@ -8,7 +8,7 @@
 use super::Protocol;
 use super::timeouts::FORCE_STANDS;
 use crate::io::{Io, warning};
-use crate::{BootId, CheckEvent, Epoch, LineageId, NODES};
+use crate::{BootId, CheckEvent, Epoch, LineageId, NODES, Status};
 use reprise_host::{Instant, emit};
 
 #[derive(Clone, Copy)]
@@ -73,12 +73,14 @@ impl Protocol {
     }
 
     /// A recovery takes the furthest log of a lineage. So the backup begins a lineage of its own, unless
-    /// it has already, or every peer shows that there is no further log.
+    /// every peer shows that there is no further log, in its lineage or in one that it may yet follow.
     fn part_from_further_logs(&mut self, io: &mut Io<'_>, now: Instant) {
         let (own, last) = (*self.lineage(), self.store.log.last());
         let peers = self.heard_of_any_lineage(now);
-        let harmless = peers.filter(|(_, it)| it.lineage.id != own.id || it.last_position <= last);
-        if last == own.fork || harmless.count() == NODES - 1 {
+        let goes_further = |it: &Status| {
+            it.lineage.descends_from(&own) || (it.lineage.id == own.id && it.last_position > last)
+        };
+        if peers.filter(|(_, it)| !goes_further(it)).count() == NODES - 1 {
             return;
         }
         let epoch =

@@ -437,6 +437,7 @@ impl Protocol {
         self.advance_pending_reply(io);
         self.pass_on_syncs(io);
         self.apply(io)?;
+        self.store.log.settle(self.store.applied());
         self.admit(io);
         self.forward(io);
         self.look_up_reads(io);

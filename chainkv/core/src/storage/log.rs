@@ -6,6 +6,7 @@ use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
 use crate::processes::Named;
+use crate::roster::Joined;
 use crate::{Chain, Command, Entry, Epoch, Lineage, Position, Roster};
 use alloc::collections::VecDeque;
 use alloc::format;
@@ -364,7 +365,7 @@ impl Log {
 
     /// Records that the next entry is the START of a chain that has this directory.
     pub(crate) fn join(&mut self, epoch: Epoch, place: u64) {
-        self.set_roster(Roster { joined: Some((epoch, place)), ..*self.roster() });
+        self.set_joined(self.roster().joined.after_start(epoch, place));
     }
 
     /// Costs a sync only if some node has changed its place.
@@ -372,6 +373,19 @@ impl Log {
         if !self.roster().places.has_same_replacements(&places) {
             self.set_roster(Roster { places, ..*self.roster() });
         }
+    }
+
+    /// Ends a move, if the START that was logged in the new place is among the `committed` entries.
+    pub(crate) fn settle(&mut self, committed: Position) {
+        if let Joined::Arriving { epoch, place } = self.roster().joined
+            && committed.epoch >= epoch
+        {
+            self.set_joined(Joined::Settled { epoch, place });
+        }
+    }
+
+    fn set_joined(&mut self, joined: Joined) {
+        self.set_roster(Roster { joined, ..*self.roster() });
     }
 
     fn set_roster(&mut self, roster: Roster) {

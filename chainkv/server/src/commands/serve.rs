@@ -2,7 +2,7 @@
 
 use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
-use crate::machine::{self, EndedLineages};
+use crate::machine::EndedLineages;
 use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica, is_half_restored};
@@ -41,7 +41,6 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     let (setup, mut config) = NodeFile::load(&arguments.file)?;
     let ended = EndedLineages::read(&arguments.file)?;
     config.ended_lineages = ended.ids.clone();
-    config.place = machine::place(&arguments.file, &setup.directory)?;
     let log = Log(setup.node);
     let clients_max = reprise_host::os::clients_max() as u64;
     if clients_max < config.settings.connections_max {
@@ -61,33 +60,41 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     signal_hook::flag::register_conditional_shutdown(SIGTERM, 0, is_booting.clone())?;
     signal_hook::flag::register_conditional_default(SIGTERM, is_terminated.clone())?;
     signal_hook::flag::register(SIGTERM, is_terminated.clone())?;
-    let Err(error) = reprise_host::os::run(&setup, |host| match boot(host, config) {
-        Ok(replica) => {
-            is_booting.store(false, Ordering::SeqCst);
-            Some(Server { replica, is_terminated, ended })
-        }
-        // A restart would not help, so the usual exit status would mislead.
-        Err(StorageError::Foreign(why)) => {
-            log.warn(format_args!("exiting: {why}"));
-            Log::flush();
-            std::process::exit(EXIT_UNABLE.into())
-        }
-        Err(error) => {
-            Replica::stop(host, &error);
-            None
-        }
-    });
+    let Err(error) =
+        reprise_host::os::run(&setup, |host| match boot(host, &arguments.file, &setup, config) {
+            Ok(replica) => {
+                is_booting.store(false, Ordering::SeqCst);
+                Some(Server { replica, is_terminated, ended })
+            }
+            // A restart would not help, so the usual exit status would mislead.
+            Err(StorageError::Foreign(why)) => {
+                log.warn(format_args!("exiting: {why}"));
+                Log::flush();
+                std::process::exit(EXIT_UNABLE.into())
+            }
+            Err(error) => {
+                Replica::stop(host, &error);
+                None
+            }
+        });
     Log::flush();
     Err(error.into())
 }
 
-fn boot(host: &mut dyn Host, config: Config) -> Result<Replica, StorageError> {
+fn boot(
+    host: &mut dyn Host,
+    file: &Path,
+    setup: &Setup,
+    mut config: Config,
+) -> Result<Replica, StorageError> {
     if is_half_restored(&*host.disk())? {
         let why = "a restore into the data directory was interrupted; run `chainkv restore` again";
         return Err(StorageError::Foreign(why.into()));
     }
     let report = |what: &str| Log(config.node).warn(format_args!("{what}"));
     chainkv_old_formats::upgrade(&host.disk(), &config, &mut || host.random(), &report)?;
+    config.place = crate::place::find(file, setup, host.random())
+        .map_err(|error| StorageError::Foreign(format!("{error:#}")))?;
     host.raise_unsent_max(config.settings.client_bytes as usize);
     Replica::try_boot(host, config)
 }

@@ -509,13 +509,21 @@ fn keeping_a_restored_node_keeps_its_backup_beside_a_forgotten_directory() {
     let position = |node| field(port + node, "last_position");
     eventually("a blank node copies the forgotten one", || position(0) == position(4));
 
+    keep_restored_node(&mut nodes);
+    assert_eq!(read(port, "GET order"), "backup");
+    assert!(nodes.files("data/4").any(|it| it.to_string_lossy().contains("/superseded.")));
+}
+
+/// Runs `recover --keep`, and restarts the nodes that give their data up.
+fn keep_restored_node(nodes: &mut Nodes) {
+    let port = nodes.port;
     let recovery = std::thread::spawn(move || {
         feed(chainkv().args(["recover", "--keep", "2", "--port", &port.to_string()]), "recover\n")
     });
     eventually("the recovery ends", || {
         for node in 0..5 {
-            let process = nodes.processes[usize::from(node)].as_mut().unwrap();
-            if process.0.try_wait().unwrap().is_some() {
+            let process = nodes.processes[usize::from(node)].as_mut();
+            if process.is_some_and(|it| it.0.try_wait().unwrap().is_some()) {
                 nodes.spawn(node);
             }
         }
@@ -523,6 +531,26 @@ fn keeping_a_restored_node_keeps_its_backup_beside_a_forgotten_directory() {
     });
     let output = recovery.join().unwrap();
     assert!(output.status.success(), "{}", text(&output));
+}
+
+#[test]
+fn a_backup_is_kept_beside_the_directories_of_its_earlier_restore() {
+    let mut nodes = Nodes::serving("");
+    let port = nodes.port;
+    assert_eq!(redis(port, "SET order backup"), "OK");
+    assert_success(&nodes.run("backup", "copy"));
+    nodes.processes = Default::default();
+    fs::remove_dir_all(nodes.path("data")).unwrap();
+    assert_success(&nodes.run("restore", "copy"));
+    nodes.start(&[0, 1, 2, 3, 4]);
+    assert_success(&on_ports("recover", port, "recover\n"));
+    assert_eq!(read(port, "SET order later"), "OK");
+
+    nodes.processes = Default::default();
+    fs::remove_dir_all(nodes.path("data/2")).unwrap();
+    assert_success(&nodes.run("restore", "copy"));
+    nodes.start(&[0, 1, 2, 3]);
+    eventually("the backup follows", || field(port + 2, "lineage") == field(port, "lineage"));
+    keep_restored_node(&mut nodes);
     assert_eq!(read(port, "GET order"), "backup");
-    assert!(nodes.files("data/4").any(|it| it.to_string_lossy().contains("/superseded.")));
 }

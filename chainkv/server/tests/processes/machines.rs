@@ -89,11 +89,115 @@ fn two_directories_or_a_whole_cluster_move_without_an_order() {
     drop(founded(&first, port));
     ALL.into_iter().for_each(|node| copy_directory(&first, &second, node));
     let moved = start(&second, port, ALL);
-    eventually("all five serve", || on_ports("status", port, "").status.success());
+    await_all_five(port);
     assert_eq!(read(port, "SET key later"), "OK");
     drop(moved);
 
     (0..2).for_each(|node| copy_directory(&second, &third, node));
     let _nodes = (start(&third, port, [0, 1]), start(&second, port, [2, 3, 4]));
     assert_eq!(read(port, "GET key"), "later");
+}
+
+/// Hangs the nodes from `first_copy` on, and starts all five elsewhere: those on copies, and the rest empty.
+fn assert_copies_of_hung_nodes_wait(first_copy: u16) {
+    let ([first, spare], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(10));
+    let nodes = founded(&first, port);
+    nodes.iter().for_each(|node| signal(node.0.id(), Signal::STOP));
+    (first_copy..5).for_each(|node| copy_directory(&first, &spare, node));
+    let _spares = start(&spare, port + 5, ALL);
+    assert_waits(port + 5, "blank_disks", "n0,n1,n2,n3,n4");
+}
+
+#[test]
+fn three_copies_and_two_empty_disks_are_no_cluster_that_has_moved() {
+    assert_copies_of_hung_nodes_wait(2);
+}
+
+/// Nothing tells these from five nodes that were killed and moved.
+#[test]
+#[should_panic(expected = "a chain has formed")]
+fn known_issue_copies_of_five_hung_nodes_form_no_second_chain() {
+    assert_copies_of_hung_nodes_wait(0);
+}
+
+#[test]
+fn two_disks_that_moved_earlier_do_not_make_three_copies_a_whole_cluster() {
+    let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    drop(founded(&first, port));
+    (0..2).for_each(|node| copy_directory(&first, &second, node));
+    let nodes = (start(&second, port, [0, 1]), start(&first, port, [2, 3, 4]));
+    await_all_five(port);
+    (0..3).for_each(|_| assert_eq!(read(port, "SET key later"), "OK"));
+    drop(nodes);
+    (2..5).for_each(|node| copy_directory(&first, &second, node));
+    let _nodes = start(&second, port, ALL);
+    assert_waits(port, "blank_disks", "n2,n3,n4");
+}
+
+fn await_all_five(port: u16) {
+    eventually("all five serve", || on_ports("status", port, "").status.success());
+}
+
+#[test]
+fn a_cluster_that_has_moved_may_restart_while_it_forms_its_first_chain() {
+    let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    drop(founded(&first, port));
+    ALL.into_iter().for_each(|node| copy_directory(&first, &second, node));
+    let moved = start(&second, port, ALL);
+    eventually("a chain is confirmed", || {
+        ALL.iter().all(|it| field(port + it, "chain").contains('>'))
+    });
+    drop(moved);
+    let _nodes = start(&second, port, ALL);
+    assert_eq!(read(port, "GET key"), "early");
+}
+
+#[test]
+fn respelling_the_peers_is_no_move() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    drop(founded(&folder, port));
+    let _respelled = [0, 1, 2].map(|node| {
+        let mut command = serve(folder.path(), "orders", node, port);
+        let file = folder.path().join(format!("{node}.toml"));
+        let text = fs::read_to_string(&file).unwrap().replace("127.0.0.2:", "127.0.0.2:0");
+        fs::write(file, text).unwrap();
+        Process(command.spawn().unwrap())
+    });
+    let _others = start(&folder, port, [3, 4]);
+    assert_eq!(read(port + 3, "GET key"), "early");
+}
+
+/// Node 4 is replaced at the same path and address, by a machine that differs in the files `own`. The old
+/// one returns when the replacement has the only copy of a write.
+fn assert_old_machine_is_told_apart(own: &[&str]) {
+    let ([folder, old, new], port) = ([(); 3].map(|()| TempDir::new().unwrap()), free_ports(5));
+    let take = |from: &TempDir, to: &TempDir| {
+        fs::create_dir_all(to.path().join("data")).unwrap();
+        own.iter().for_each(|it| fs::rename(from.path().join(it), to.path().join(it)).unwrap());
+    };
+    let [n0, n1, n2, n3, n4] = founded(&folder, port);
+    drop(n4);
+    take(&folder, &old);
+    let replacement = start(&folder, port, [4]);
+    await_all_five(port);
+    drop((n2, n3));
+    assert_eq!(read(port, "SET key acknowledged"), "OK");
+    drop((n0, n1, replacement));
+
+    (0..2).for_each(|node| fs::remove_dir_all(folder.path().join(format!("data/{node}"))).unwrap());
+    take(&folder, &new);
+    take(&old, &folder);
+    let _nodes = start(&folder, port, ALL);
+    assert_waits(port + 2, "blank_disks", "n0,n1,n4");
+}
+
+#[test]
+fn a_replacement_may_have_the_same_machine_id_path_and_address() {
+    assert_old_machine_is_told_apart(&["data/4", "4.toml.place"]);
+}
+
+#[test]
+#[should_panic(expected = "a chain has formed")]
+fn known_issue_a_replacement_may_be_an_exact_clone_of_the_system_disk() {
+    assert_old_machine_is_told_apart(&["data/4"]);
 }

@@ -23,6 +23,8 @@ pub struct Chains {
     machines: [Machine; NODES],
     /// The processes of replaced machines, each with its machine, and whether it runs.
     replaced: Vec<(BootId, NodeId, bool)>,
+    /// For each node and each of its places, the highest epoch whose CONFIRM named it there.
+    named: BTreeMap<(NodeId, u64), Epoch>,
     boot_or_exit_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
@@ -138,6 +140,15 @@ impl Chains {
     /// Whether a process has ever run on a replaced machine.
     pub fn has_had_two_processes(&self) -> bool {
         !self.replaced.is_empty()
+    }
+
+    /// Whether a CONFIRM of a later epoch than this has named the node in another place than this.
+    pub fn was_named_elsewhere(&self, node: NodeId, (epoch, place): (Epoch, u64)) -> bool {
+        self.named.iter().any(|(it, &named_in)| it.0 == node && it.1 != place && named_in > epoch)
+    }
+
+    pub fn may_be_blank(&self, node: NodeId) -> bool {
+        self.machines[node.index()].may_be_blank
     }
 
     pub fn is_any_stopping(&self) -> bool {
@@ -274,6 +285,12 @@ impl Chains {
                 self.losses.lineages.inherited.insert(epoch, log);
                 self.picked.insert(epoch, (lineage, world.now()));
             }
+            CheckEvent::PlacesNamed { epoch, places } => {
+                for &place in places {
+                    let highest = self.named.entry(place).or_default();
+                    *highest = (*highest).max(*epoch);
+                }
+            }
             CheckEvent::LineageBegun(lineage) => {
                 self.picked.entry(lineage.epoch).or_default().0 = lineage.id;
                 self.losses.lineage_begun(world, lineage);
@@ -311,11 +328,13 @@ impl Chains {
 
     /// A machine that a spare has replaced can still begin a chain or a lineage for the others.
     pub fn emitted_by_replaced(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
-        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun, Submitted};
+        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun, PlacesNamed, Submitted};
         match event {
-            ChainPicked { .. } | LineageBegun(_) | ChainStarted(_) | Submitted { .. } => {
-                self.emitted(world, node, event)
-            }
+            ChainPicked { .. }
+            | PlacesNamed { .. }
+            | LineageBegun(_)
+            | ChainStarted(_)
+            | Submitted { .. } => self.emitted(world, node, event),
             Booted(boot) => self.replaced.push((*boot, world.old_machine(), true)),
             _ => {}
         }
@@ -418,4 +437,19 @@ fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_
     }
     (0..3).for_each(|node| chains.superseded(NodeId(node)));
     assert_eq!(Vec::from_iter(chains.intact()), [NodeId(2)]);
+}
+
+#[test]
+fn spares_excuse_a_wait_only_from_the_naming_of_their_old_machines_until_they_rejoin() {
+    use chainkv_core::{Joined, Status, Wait};
+    let epoch = |counter| Epoch { counter, ..Epoch::default() };
+    for (old_named_in, is_excused) in [(1, false), (3, true)] {
+        let (mut chains, mut waits) = (Chains::default(), super::Waits::default());
+        chains.replaced.push((BootId(1), NodeId(5), true));
+        chains.named.extend((0..3).map(|node| ((NodeId(node), 0), epoch(old_named_in))));
+        let joined = Joined::Settled { epoch: epoch(2), place: 1 };
+        let spare = Status { place: 1, joined, ..Status::default() };
+        (0..5).for_each(|node| waits.heard(NodeId(node), Some(spare)));
+        assert_eq!(waits.is_documented(Wait::BlankDisks, &chains), is_excused);
+    }
 }

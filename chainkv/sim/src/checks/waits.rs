@@ -21,13 +21,16 @@ impl Waits {
         let disks: Vec<_> = self.0.iter().flatten().collect();
         // A `recover --keep` or a restore that did not finish must be run again.
         let is_marked = chains.losses.has_recover_run() && disks.iter().any(|it| it.restored);
-        // A spare is itself replaced if the old machine was named again.
-        let may_be_replaced = |it: &Status| it.place > 0 && chains.has_had_two_processes();
-        let uncounted =
-            disks.iter().filter(|it| it.blank || it.restored || may_be_replaced(it)).count();
-        let has_cause =
-            chains.may_lack_disks() || is_marked || disks.iter().any(|it| may_be_replaced(it));
-        let lacks_disks = has_cause && uncounted > NODES / 2;
+        let is_uncounted = |&(node, disk): &(NodeId, &Status)| {
+            // A spare is itself replaced if the old machine was named again, until it rejoins.
+            let is_replaced =
+                disk.joined.last().is_some_and(|it| chains.was_named_elsewhere(node, it));
+            is_replaced
+                || ((disk.blank || disk.restored) && (is_marked || chains.may_be_blank(node)))
+        };
+        let nodes =
+            (0..).map(NodeId).zip(&self.0).filter_map(|(node, it)| Some((node, it.as_ref()?)));
+        let lacks_disks = nodes.filter(is_uncounted).count() > NODES / 2;
         match wait {
             // A replaced machine that is named in a chain takes the vote from its spare.
             Wait::ReplacedProcess => chains.has_had_two_processes(),

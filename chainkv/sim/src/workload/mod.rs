@@ -138,10 +138,14 @@ impl Workload {
         self.hasty_operator.orders > 0
     }
 
-    /// How many orders to recover it has sent without `chainkv recover`.
+    /// How many orders to recover it has sent without `chainkv recover`, apart from those at rest.
     pub fn orders(&self) -> u32 {
-        let at_rest = self.status_client.as_ref().map_or(0, |it| it.orders);
-        self.hasty_operator.orders as u32 + self.operator.orders + at_rest
+        self.hasty_operator.orders as u32 + self.operator.orders
+    }
+
+    /// Whether this order to recover is one that the status client sent.
+    pub fn is_order_at_rest(&self, order: &[chainkv_core::BootId]) -> bool {
+        self.status_client.as_ref().is_some_and(|it| it.orders.contains(order))
     }
 
     /// When clients last saw the store move closer to recovery, unless it has recovered. It is put

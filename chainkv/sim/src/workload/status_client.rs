@@ -5,9 +5,11 @@ use super::OPERATOR_PASSWORD;
 use super::resp::{self, Frame, Frames, NoFrame};
 use crate::checks::{Chains, replies};
 use crate::record::FIRST_OWN_CLIENT;
-use chainkv_core::NODES;
+use chainkv_core::{BootId, NODES};
 use reprise::plan::Violation;
 use reprise::{Clients, ConnId, NodeId};
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// Even at rest the chain may happen to be changing, so only this many bad visits to one node in a
 /// row count.
@@ -16,8 +18,8 @@ const BAD_POLLS_MIN: u32 = 3;
 pub struct StatusClient {
     password: Option<&'static str>,
     visits: usize,
-    /// How many of its orders to recover were not refused.
-    pub(super) orders: u32,
+    /// The orders to recover that it has sent. Only its own go from the last node to the first.
+    pub(super) orders: BTreeSet<Vec<BootId>>,
     nodes: [NodeState; NODES],
 }
 
@@ -33,7 +35,7 @@ struct NodeState {
 
 impl StatusClient {
     pub fn new(password: Option<&'static str>) -> StatusClient {
-        StatusClient { password, visits: 0, orders: 0, nodes: Default::default() }
+        StatusClient { password, visits: 0, orders: BTreeSet::new(), nodes: Default::default() }
     }
 
     pub fn owns(&self, conn: ConnId) -> bool {
@@ -45,14 +47,16 @@ impl StatusClient {
         let Some((chain, _)) = chains.current().filter(|_| chains.is_whole()) else { return };
         let node = NodeId((self.visits % NODES) as u8);
         self.visits += 1;
-        self.orders += 1;
         let visited = &mut self.nodes[node.index()];
         visited.conn.into_iter().for_each(|conn| clients.close(conn));
         let conn = clients.connect(FIRST_OWN_CLIENT, node);
         *visited =
             NodeState { conn: Some(conn), bad_visits: visited.bad_visits, ..NodeState::default() };
 
-        let ids: Vec<_> = chain.members.iter().map(|it| format!("{:016x}", it.boot.0)).collect();
+        let mut members = chain.members.clone();
+        members.sort_by_key(|it| Reverse(it.node));
+        self.orders.insert(members.iter().map(|it| it.boot).collect());
+        let ids: Vec<_> = members.iter().map(|it| format!("{:016x}", it.boot.0)).collect();
         let mut bytes = Vec::new();
         if let Some(password) = self.password {
             let logins = format!(
@@ -94,10 +98,7 @@ impl StatusClient {
                     let line = replies::false_line(node, chains, &status);
                     visited.problem = line.map(|line| ("status is false", format!("said {line}")));
                 }
-                (Some(1), Frame::Error(_)) => {
-                    self.orders -= 1;
-                    visited.end(node)?;
-                }
+                (Some(1), Frame::Error(_)) => visited.end(node)?,
                 (Some(1), Frame::Status(_)) => {
                     let what = "obeyed CHAINKV RECOVER".into();
                     visited.problem = Some(("recovery forced on a serving chain", what));

@@ -138,12 +138,8 @@ pub(crate) enum ForceError {
 
 impl Protocol {
     /// Waives the quorum rule once, for the processes with these IDs.
-    pub(crate) fn force(
-        &mut self,
-        io: &mut Io<'_>,
-        mut boots: Vec<BootId>,
-    ) -> Result<(), ForceError> {
-        let now = io.host.now();
+    pub(crate) fn force(&mut self, io: &mut Io<'_>, order: Vec<BootId>) -> Result<(), ForceError> {
+        let (now, mut boots) = (io.host.now(), order.clone());
         boots.sort_unstable();
         boots.dedup();
         if !(MAJORITY..=NODES).contains(&boots.len()) {
@@ -168,7 +164,7 @@ impl Protocol {
             warning!(io.host, "an operator forces recovery with {boots:?}");
         }
         self.reconfiguration.force = Some(Force { boots, until: now + FORCE_STANDS });
-        emit!(io.host, CheckEvent::Ordered);
+        emit!(io.host, CheckEvent::Ordered(order));
         sometimes!(io.host, !own.blank, "order.obeyed");
         // A healthy chain that does not serve yet may be the one that the order is forming.
         if self.reconfiguration.proposal.is_none() && !own.healthy {

@@ -313,6 +313,8 @@ impl Protocol {
         proposal.waiting_since = now;
         let holder = self.store.last_chain().filter(|_| lease_may_stand);
         proposal.lease_holder = holder.map(|last| last.tail().node);
+        let places = proposal.reports.iter().map(|(node, status)| (*node, status.place));
+        emit!(io.host, CheckEvent::PlacesNamed { epoch: chain.epoch, places: places.collect() });
         let lineage = io.outbox.lineage;
         emit!(io.host, CheckEvent::ChainPicked { epoch: chain.epoch, lineage, log });
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };

@@ -34,12 +34,14 @@ pub(in crate::protocol) fn counted_among_five(
     processes: &Processes,
 ) -> NodeSet {
     let used = || nodes.iter().filter(|(_, node)| is_used(node) && !node.restored);
-    let joined = |node: &Status| node.joined.unwrap_or((Epoch::default(), node.place));
-    let has_cluster_moved = used().all(|(_, node)| joined(node).1 != node.place);
+    let moving = used().filter(|(_, node)| node.joined.is_moving_to(node.place));
+    let has_cluster_moved = moving.count() == NODES;
     let answers = |&&(node, status): &&(NodeId, &Status)| {
-        let (epoch, place) = joined(status);
+        let (epoch, place) = status.joined.last().unwrap_or((Epoch::default(), status.place));
+        // A chain that never started may have named this very disk in its new place.
+        let has_rival = |own| processes.places.has_other_after(node, epoch, own);
         (place == status.place || has_cluster_moved)
-            && !processes.places.has_other_after(node, epoch, place)
+            && !(has_rival(place) && has_rival(status.place))
     };
     used().filter(answers).map(|&(node, _)| node).collect()
 }
@@ -65,5 +67,29 @@ pub(in crate::protocol) fn can_be_forced<'a>(
         (false, _) => Err(ForceError::BlankAndAbsent),
         (true, true) => Err(ForceError::BlankWithCopy),
         (true, false) => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Joined, Position};
+
+    #[test]
+    fn five_that_have_moved_are_a_quorum_however_many_logged_their_first_start() {
+        let [before, after] = [1, 2].map(|counter| Epoch { counter, ..Epoch::default() });
+        let (old, new) = (7, 8);
+        let moved = Status {
+            place: new,
+            joined: Joined::Never.after_start(before, old),
+            last_position: Position { epoch: before, index: 1 },
+            ..Status::default()
+        };
+        let (mut nodes, mut processes) = ([moved; NODES], Processes::default());
+        crate::chain::all_nodes().for_each(|node| processes.places.note(node, after, new));
+        for next in 0..NODES {
+            assert!(is_quorum((0..).map(NodeId).zip(&nodes), &processes), "{next} logged it");
+            nodes[next].joined = moved.joined.after_start(after, new);
+        }
     }
 }

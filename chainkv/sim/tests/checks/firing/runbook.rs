@@ -97,7 +97,7 @@ fn a_node_may_not_obey_an_order_that_it_refuses() {
     struct DeniesOrders(bool);
     impl InjectedBug for DeniesOrders {
         fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
-            self.0 |= matches!(event, CheckEvent::Ordered);
+            self.0 |= matches!(event, CheckEvent::Ordered(_));
             Some(event)
         }
 
