@@ -9,9 +9,9 @@ A fixed bug has a file here that begins with its ID, or is named in the title of
 | engine | 1, 2, 7, 9, 12 | | 3 to 6, 8, 11. engine-10 is chain-3. |
 | clients | 1, 2, 4, 6 to 10 | 3 | 11. clients-5 is chain-3. |
 | admin | 1, 3 | | 2, 4 to 9 |
-| verdict | 1 to 17 | | |
+| verdict | 1 to 15, 17 | A fix of 16 was undone. | |
 | gate | 1 to 6 | | |
-| replay | 1 to 5, 8 to 12 | 7 | 6 |
+| replay | 1 to 5, 8 to 11 | 7, 12 | 6 |
 | linux | 1, 3, 4, 7, 9, 17 | 19 | 2, 5, 6, 8, 10 to 16, 18 |
 | history | 1, 2, 4, 5 | 3 | |
 | fleet | 1 to 16 | | |
@@ -33,3 +33,6 @@ A fixed bug has a file here that begins with its ID, or is named in the title of
 | Histories and options | checks-1 to 13, 15, 16 | Part of checks-8. checks-14: an optimised build's ID depends on its folder if a path dependency lies outside the workspace. |
 | The farm's record of requests | tfarm-1 to 8 | tfarm-9 |
 | The fixes of builds, the simulator and time limits | fixes-1 to 6 | Part of fixes-7 |
+| The fixes of evidence and excuses | tv-1 to 8 | Narrower cases of tv-4, 5 and 8, by reading |
+| The fixes of quorums and pipelines | places-2 to 5 and 7; pipelines-6 and 8 | Part of places-2, places-5 and pipelines-8 |
+| A hunt of the clean store | | No whole chain forms while old messages echo: [its plan](../real-bugs/proposals-time-out-among-echoes.plan.json) is not diagnosed. |

@@ -10,7 +10,7 @@ A correct system failed every seed with "printed more than 1024 KiB".
 
 One event could print only a 64th of the limit, so that a loop that prints would not be a hang on slow machines.
 
-## Fix
+## A fix that was undone
 
 The lower limit ends only a handler that has also nearly used up its counted work. An endless loop keeps its symptom.
 
@@ -20,8 +20,8 @@ We first removed the lower limit. Under a test's smaller limit on work, a loop t
 
 ## Cost
 
-An endless loop that prints runs up to 64 times as long, though no longer than a `spin`.
+An endless loop that prints ran up to 64 times as long, and shrinking one overran the 400 s of `a_crash_or_a_hang_shrinks_and_replays_like_any_failure`. So the fix was undone. Next, try a lower limit on output among the shrinker's tight limits.
 
 ## Test
 
-`one_handler_may_print_all_that_a_run_may` in `sim/src/build/output.rs`.
+`known_issue_one_handler_may_not_print_2_mb` in `reprise/driver/tests/supervision/os_shim.rs`.

@@ -311,6 +311,7 @@ impl Chains {
             CheckEvent::LeavesToMend => {
                 (machine.mending, self.boot_or_exit_at) = (machine.running, world.now());
             }
+            CheckEvent::SnapshotInstalled => machine.mending = None,
             CheckEvent::DamageFound => machine.found_damage = true,
             CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
             CheckEvent::Superseded => self.superseded(node),

@@ -173,3 +173,9 @@ fn known_issue_a_lazy_table_changes_the_order_of_later_hash_maps() {
     let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_table");
     assert_eq!(failure, None, "a constant table is called a leak");
 }
+
+#[test]
+#[should_panic(expected = "printed more than 1024 KiB")]
+fn known_issue_one_handler_may_not_print_2_mb() {
+    assert_eq!(failure_of(&mut Runner::new(&ANSWERED), "print_2_mb"), None);
+}

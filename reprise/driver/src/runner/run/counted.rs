@@ -5,7 +5,7 @@
 //! and in a fresh process, so that the count depends on nothing else. The run that was asked for is
 //! then made again, and told the verdict.
 
-use super::crash::{OUTPUT, SPIN};
+use super::crash::SPIN;
 use super::process::Sink;
 use super::runner::{Attempt, FRESH};
 use super::{Input, Run, RunError, Runner};
@@ -98,10 +98,8 @@ impl Runner {
     }
 }
 
-/// Whether a handler reached the limit on work or on output, or was given up before that.
+/// Whether a handler reached the limit on work, or was given up before that.
 fn is_stopped(run: &Run) -> bool {
-    let is_limit = |it: &Failure| {
-        [SPIN, OUTPUT].contains(&it.property.as_str()) || it.kind == FailureKind::Unsupported
-    };
+    let is_limit = |it: &Failure| it.property == SPIN || it.kind == FailureKind::Unsupported;
     run.outcome.is_none() && run.failure.as_ref().is_some_and(is_limit)
 }

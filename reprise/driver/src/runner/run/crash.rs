@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 pub const MEMORY: &str = "memory";
 /// The property of a run that used up its CPU time.
 pub const SPIN: &str = "spin";
-pub(super) const OUTPUT: &str = "output";
 
 /// Comes last in a symptom, before the hash that stands for the failure's place in its function.
 pub const SITE: &str = ", site ";
@@ -239,7 +238,7 @@ fn classify(cause: Cause) -> (FailureKind, &'static str) {
         Cause::Capacity | Cause::OutOfTime => {
             (FailureKind::Unsupported, reprise_plan::Violation::UNSUPPORTED)
         }
-        Cause::Output => (FailureKind::Crash, OUTPUT),
+        Cause::Output => (FailureKind::Crash, "output"),
         Cause::Spin | Cause::Slow => (FailureKind::Hang, SPIN),
         Cause::Blocked => (FailureKind::Hang, "blocked"),
         Cause::Standstill => (FailureKind::Hang, "standstill"),
