@@ -26,7 +26,7 @@ pub enum StorageError {
     /// The disk fails to read synced bytes. That is how most devices report rot, but it may also be an
     /// outage that all nodes share, so a boot gives up no data for it.
     #[error("unreadable data: {0}")]
-    Unreadable(String),
+    Unreadable(Box<FailedRead>),
     /// The data is sound, but belongs to another cluster, node or format version.
     #[error("{0}")]
     Foreign(String),
@@ -36,6 +36,16 @@ pub enum StorageError {
     /// The node has given the data up, to make room for a snapshot.
     #[error("the data is outdated, and marked for deletion")]
     Outdated,
+}
+
+/// A read that the disk has failed, with all that it takes to make it again.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("`{name}` cannot be read ({error})")]
+pub struct FailedRead {
+    pub(crate) name: String,
+    pub(crate) offset: u64,
+    pub(crate) length: usize,
+    error: DiskError,
 }
 
 impl StorageError {
@@ -58,7 +68,10 @@ pub fn read_written(
     let read = (1..TRIES).fold(first, |read, _| read.or_else(|_| file.read(offset, bytes)));
     read.map_err(|error| match error {
         DiskError::PastEnd => StorageError::Damaged(format!("`{name}` is cut short")),
-        error => StorageError::Unreadable(format!("`{name}` cannot be read ({error})")),
+        error => {
+            let (name, length) = (name.into(), bytes.len());
+            StorageError::Unreadable(Box::new(FailedRead { name, offset, length, error }))
+        }
     })
 }
 

@@ -24,6 +24,7 @@ struct Limits {
     steps: Option<u32>,
     /// Files that cannot be read at an offset.
     bad_sectors: Vec<(Weak<Contents>, usize)>,
+    fails_reads: bool,
 }
 
 impl Limits {
@@ -69,6 +70,11 @@ impl Memory {
     pub fn fail_sector(&self, name: &str, at: usize) {
         let file = Arc::downgrade(&self.0.lock().unwrap()[name]);
         self.1.lock().unwrap().bad_sectors.push((file, at));
+    }
+
+    /// Begins or ends an outage in which every read fails.
+    pub fn fail_reads(&self, fails: bool) {
+        self.1.lock().unwrap().fails_reads = fails;
     }
 
     /// After this many more changes of any kind, each one fails, as if the process had been killed.
@@ -139,7 +145,8 @@ impl File for Contents {
         let is_met = |(file, at): &(Weak<Contents>, usize)| {
             std::ptr::eq(file.as_ptr(), self) && (start..start + buffer.len()).contains(at)
         };
-        if self.1.lock().unwrap().bad_sectors.iter().any(is_met) {
+        let limits = self.1.lock().unwrap();
+        if limits.fails_reads || limits.bad_sectors.iter().any(is_met) {
             return Err(DiskError::Io("input/output error".into()));
         }
         buffer.copy_from_slice(bytes.get(start..start + buffer.len()).ok_or(DiskError::PastEnd)?);

@@ -10,7 +10,7 @@
 use super::Protocol;
 use crate::chain::MAJORITY;
 use crate::engine::StorageError;
-use crate::io::{Io, warning};
+use crate::io::Io;
 use crate::{CheckEvent, NODES};
 use reprise_host::{emit, sometimes};
 
@@ -35,14 +35,7 @@ impl Protocol {
         io: &mut Io<'_>,
         result: Result<T, StorageError>,
     ) -> Result<Option<T>, StorageError> {
-        let Err(StorageError::Damaged(what) | StorageError::Unreadable(what)) = result else {
-            return result.map(Some);
-        };
-        if self.store.damage.is_none() {
-            warning!(io.host, "{what}; this node will copy the data again once it can be spared");
-            self.store.damage = Some(what);
-        }
-        Ok(None)
+        result.map(Some).or_else(|error| self.store.damage.note(io.host, error).map(|()| None))
     }
 
     /// The same for a client's read, which its gateway will send again to the next tail.
@@ -57,13 +50,14 @@ impl Protocol {
 
     pub(crate) fn mend(&mut self, io: &mut Io<'_>) -> Result<(), StorageError> {
         self.store.cover_unsound_log(io.host);
+        self.store.retry_failed_reads(io.host);
         let before = core::mem::take(&mut self.mending);
-        let Some(what) = &self.store.damage else { return Ok(()) };
+        let Some(what) = self.store.damage.describe() else { return Ok(()) };
         let (me, now) = (self.me.node, self.health.ticked_at());
         let serving = || self.health.peers.on_time(now).filter(|(_, peer)| peer.is_serving());
         let has_source = serving().any(|(_, peer)| !peer.damaged);
         if has_source && serving().count() >= MAJORITY && self.has_handed_over(now) {
-            return Err(StorageError::Damaged(what.clone()));
+            return Err(StorageError::Damaged(what));
         }
 
         let is_whole = serving().count() == NODES - 1;

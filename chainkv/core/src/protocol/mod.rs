@@ -381,6 +381,7 @@ impl Protocol {
                 let is_sound = self.unless_damaged(io, scrubbed)?.is_some();
                 sometimes!(io.host, !is_sound, "scrub.finds_damage");
             }
+            JobOutput::Reread(passed) => store.reread(io.host, &passed),
             JobOutput::LoanMade(peer, loan) => {
                 let (index, answer) = store.loan_made(peer, loan?);
                 if is_node(peer) {
@@ -483,7 +484,7 @@ impl Protocol {
             proposing: self.reconfiguration.is_public(),
             caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
             congested: self.store.is_congested(),
-            damaged: self.store.damage.is_some(),
+            damaged: self.store.damage.exists(),
             slow: health.slow(),
             synced: started(durable).map_or(0, |it| it.synced_upstream.min(durable)),
             committed: started(committed).map_or(0, |_| committed),

@@ -113,7 +113,7 @@ impl Protocol {
             ("round_trip_ms", delays.round_trip_ms.to_string()),
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
-            ("damage_found", flag(is_mending || store.damage.is_some())),
+            ("damage_found", flag(is_mending || store.damage.exists())),
             ("scrubbed_bytes", store.scrub.bytes_read.to_string()),
             ("keys_estimate", store.keys_estimate().to_string()),
             ("state_bytes", store.state_bytes().to_string()),

@@ -129,7 +129,7 @@ impl Store {
             has_awaited_merge: false,
             loans: Loans::default(),
             scrub: Scrub::from(origin),
-            damage: None,
+            damage: Default::default(),
             lacks_manifest: false,
             deleted: None,
             viewers: 0,

@@ -4,8 +4,8 @@
 //! itself runs beside those. If merging falls behind, the next checkpoint waits for it.
 //! Memory then fills, and the node takes entries only as fast as merges end.
 //! A job that finds the disk full is tried again, since an exit would cost the node its vote.
-//! After a merge has met damage there are no more, and checkpoints pile up until the node is rebuilt,
-//! or until only the log's room is left.
+//! After a merge has met damage there are no more until it has passed or the node is rebuilt.
+//! Meanwhile checkpoints pile up, until only the log's room is left.
 
 use crate::engine::{Change, Engine, Merged, StorageError, View};
 use crate::io::warning;
@@ -122,6 +122,10 @@ impl Checkpoints {
 
     pub(super) fn hold_merges(&mut self, is_held: bool) {
         self.is_back |= core::mem::replace(&mut self.is_held, is_held) && !is_held;
+    }
+
+    pub(super) fn merge_again(&mut self) {
+        self.is_back |= core::mem::take(&mut self.cannot_merge);
     }
 
     pub(super) fn has_one_waiting(&self) -> bool {

@@ -41,7 +41,8 @@ impl Store {
         self.log.restart_after(position);
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
         (self.lookups, self.loans) = Default::default();
-        (self.damage, self.log.unsound_to) = (None, 0);
+        self.log.unsound_to = 0;
+        self.damage.forget();
         outdated
     }
 

@@ -1,6 +1,6 @@
 //! Work that is done off the event loop, and what it hands back.
 
-use crate::engine::{Engine, Merged, StorageError};
+use crate::engine::{Engine, FailedRead, Merged, StorageError};
 use crate::storage::{Found, Growth, Incoming, Loan, Log, PartialFile, ReadError, Scrubbed};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
@@ -26,6 +26,8 @@ pub(crate) enum JobOutput {
     /// A read that was made only to be timed has ended.
     DiskProbed,
     Scrubbed(Result<Scrubbed, ReadError>),
+    /// Those of the reads that had failed which no longer do.
+    Reread(Vec<FailedRead>),
     Checkpointed(Result<(), StorageError>, Box<dyn Engine>),
     /// A merge has written its files, and then the engine has taken them into use.
     Merged(Result<Merged, StorageError>),

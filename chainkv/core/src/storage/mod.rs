@@ -9,6 +9,7 @@ mod batch;
 mod boot;
 mod checkpoints;
 mod count;
+mod damage;
 mod directory;
 mod free_space;
 mod import;
@@ -60,10 +61,10 @@ pub use version::DISK_VERSION;
 
 use crate::engine::{FileId, StorageError, View};
 use crate::{Chain, Config, Entry, Position, command};
-use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use count::Counts;
+use damage::Damage;
 use directory::trust;
 use free_space::FreeSpace;
 use job::JobOutput;
@@ -105,8 +106,7 @@ pub(crate) struct Store {
     pub(crate) found_incoming: Incoming,
     loans: Loans,
     pub(crate) scrub: Scrub,
-    /// The first damage that a job has met in the present state or log.
-    pub(crate) damage: Option<String>,
+    pub(crate) damage: Damage,
     /// Whether not even an empty manifest fitted beside damaged files. Nothing may be written then.
     pub(crate) lacks_manifest: bool,
     /// An outdated state whose file stays until the log has been voided; see `outdated.rs`.

@@ -40,7 +40,7 @@ impl Store {
         let ticks_a_pass = self.config.settings.scrub_ms.div_ceil(TICK.as_micros() / 1_000);
         let Some(share) = (1_000 * self.state_bytes()).checked_div(ticks_a_pass) else { return };
         let scrub = &mut self.scrub;
-        if scrub.is_reading || self.damage.is_some() {
+        if scrub.is_reading || self.damage.exists() {
             return;
         }
         scrub.credit = scrub.credit.min(0) + share.min(1_000 * TICK_BYTES_MAX) as i64;

@@ -360,6 +360,60 @@ fn damaged_files_that_fill_a_disk_go_once_a_chain_serves_and_no_sooner() {
     assert_is_whole(&mut rig, 100);
 }
 
+fn during_outage(rig: &mut Rig, work: impl FnOnce(&mut Rig)) {
+    rig.disks().iter().for_each(|disk| disk.fail_reads(true));
+    work(rig);
+    assert!((0..NODES).all(|node| has_found_damage(rig, node)));
+    rig.disks().iter().for_each(|disk| disk.fail_reads(false));
+}
+
+#[test]
+fn merges_go_on_after_an_outage_of_reads_whatever_other_damage_is_known() {
+    let nothing: fn(&Memory, &str) = |_, _| {};
+    for (harm, lasts) in [(nothing, false), (HARMS[0], true), (HARMS[1], true)] {
+        let mut rig = Rig::serving(small(if lasts { 1_000 } else { 0 }));
+        write(&mut rig, 0..110);
+        rig.disks().iter().for_each(|disk| harm(disk, &names(disk, "log.")[3]));
+        rig.wait(Span::secs(2));
+        during_outage(&mut rig, |rig| write(rig, (0..110).cycle().take(2_000)));
+        let piled_up = rig.disks().map(|disk| names(&disk, "table.").len());
+        rig.wait(Span::secs(5));
+        for (node, disk) in rig.disks().iter().enumerate() {
+            assert!(names(disk, "table.").len() < piled_up[node] / 2, "node {node}");
+            assert_eq!(has_found_damage(&rig, node), lasts);
+        }
+    }
+}
+
+#[test]
+fn writes_resume_after_an_outage_of_reads_that_has_filled_the_disks() {
+    let mut rig = Rig::serving(Settings { log_retain_bytes: 0, ..small(0) });
+    rig.supervise(Span::secs(1));
+    write(&mut rig, 0..100);
+    rig.disks().iter().for_each(|disk| disk.leave_room(2 << 20));
+    let set = |rig: &mut Rig, key| insist(rig, &format!("SET key{key:03} {}\n", value())).is_some();
+    let takes_writes = |rig: &mut Rig| (0..100).cycle().take(4_000).all(|key| set(rig, key));
+    during_outage(&mut rig, |rig| assert!(!takes_writes(rig)));
+    assert!(takes_writes(&mut rig));
+    rig.wait(Span::secs(60));
+    assert_is_whole(&mut rig, 100);
+    assert_eq!(set_aside(&rig), [0; 0]);
+}
+
+#[test]
+fn rot_is_found_and_mended_after_an_outage_of_reads() {
+    let mut rig = Rig::serving(small(1_000));
+    rig.supervise(Span::secs(1));
+    write(&mut rig, 0..100);
+    during_outage(&mut rig, |rig| rig.wait(Span::secs(2)));
+    rig.wait(Span::secs(1));
+    assert_is_whole(&mut rig, 100);
+    rot_first_blocks(&rig.disks()[3]);
+    rig.wait(Span::secs(40));
+    assert_eq!(set_aside(&rig), [3]);
+    assert_is_whole(&mut rig, 100);
+}
+
 /// Every key is sound on four nodes, but no node can lend a whole copy.
 #[test]
 #[should_panic(expected = "no node was mended")]
