@@ -16,5 +16,5 @@ Asking only now and then would have left a window.
 `a_running_coordinator_leaves_a_primary_that_goes_on_after_a_promotion` in `reprise/farm/tests/database/failover.rs`.
 
 ## Cost, and what is left
-A commit waits for the slowest host that answers within a second. One that falls silent holds commits up once, for a second.
+A commit waits for the slowest host that answers within a second (tfail-3 has numbers). One that falls silent holds commits up once, for a second.
 A promotion that the coordinator cannot hear of stays unknown, so an old primary must still be stopped.

@@ -10,7 +10,7 @@ The fix of outside-2 matched names by substring, and a slot with no session has 
 
 ## Fix
 The design of tfarm-4 looks at no slot. The primary shows how far its standbys are, to a role with `pg_read_all_stats`.
-For another role, the primary's word is taken if no more receivers match the setting, by whole names, than there are hosts that say that hot standby is off.
+For another role, the primary's word is taken if no more receivers match the setting, by whole names, than there are hosts that say that hot standby is off. tfail-2 narrowed this.
 
 ## Test
 `a_standby_that_takes_no_connections_is_enough_beside_an_idle_slot_and_an_archiver` in `reprise/farm/tests/database/failover.rs`.

@@ -127,11 +127,12 @@ impl Coordinator {
         let address = socket.local_addr().map_err(cannot_listen)?;
         let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
 
-        let db = open(&config.database, config.trust)?.with_settings(config.settings);
-        config.store.iter().try_for_each(|store| db.use_store(store))?;
-        db.sweep()?;
+        let db = patiently(|| Database::open_with(&config.database, config.trust))?;
+        let db = db.with_settings(config.settings);
+        config.store.iter().try_for_each(|store| patiently(|| db.use_store(store)))?;
+        patiently(|| db.sweep())?;
         if webhook.is_some() {
-            db.expect_webhook()?;
+            patiently(|| db.expect_webhook())?;
         }
         let app = App::new(db.clone());
         let maintenance = Maintenance::start(&app, webhook);
@@ -154,15 +155,16 @@ impl Coordinator {
     }
 }
 
-fn open(database: &str, trust: Trust) -> Result<Database, DatabaseError> {
+/// Repeats a step of starting while the database is away.
+fn patiently<T>(step: impl Fn() -> Result<T, DatabaseError>) -> Result<T, DatabaseError> {
     let start = Instant::now();
     loop {
-        match Database::open_with(database, trust) {
+        match step() {
             Err(DatabaseError::Unavailable(why)) if start.elapsed() < STARTING_TIMEOUT => {
                 tracing::warn!(why, "waiting for the database");
                 std::thread::sleep(Duration::from_secs(1));
             }
-            opened => return opened,
+            done => return done,
         }
     }
 }

@@ -74,6 +74,8 @@ impl Database {
             }
             let layout: i64 = sql.one("SELECT layout FROM farm", values![])?;
             if layout == LAYOUT || upgrade::from_layout(sql, layout)? {
+                let Json::<Farm>(farm) = sql.one("SELECT state FROM farm", values![])?;
+                pool.recall_proxies(&farm.proxies);
                 return Ok(());
             }
             Err(Error::Setup(format!(

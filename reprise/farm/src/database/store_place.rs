@@ -103,16 +103,24 @@ impl Database {
     /// Records a copy as the store, unless the store moves or gains a build while that is checked.
     fn try_move(&self, from: &Place, location: &str) -> Result<(), Error> {
         let copy = Store::open(location, from, self.network)?;
+        let original = Store::open(&from.location, from, self.network).ok();
+        let original = original.filter(|it| it.check().is_ok());
         if !copy.has_mark()? {
             let (Place { location: known, folder, .. }, mark) = (from, from.mark());
-            return Err(Error::Setup(format!(
+            let mut why = format!(
                 "its builds are in {known}, and {location} is another store or a former one, since \
                  it lacks {folder}/{mark}; name {known}, or copy the folder {folder} from there first"
-            )));
+            );
+            if original.is_none() {
+                why += &format!(
+                    " or, if that is lost for good, make the empty file {}/{mark}",
+                    copy.path
+                );
+            }
+            return Err(Error::Setup(why));
         }
         let checked = self.pool.ask(store_copy::fingerprint)?;
-        let original = Store::open(&from.location, from, self.network).ok();
-        self.check_copy(&copy, original.filter(|it| it.check().is_ok()).as_ref(), &from.location)?;
+        self.check_copy(&copy, original.as_ref(), &from.location)?;
         let to = Place { number: from.number + 1, location: location.into(), ..from.clone() };
         copy.put(&to.mark(), Vec::new())?;
         self.transaction(|tx| {

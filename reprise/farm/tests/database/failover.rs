@@ -2,6 +2,7 @@
 
 use crate::farm::*;
 use reprise_farm::api::{FarmId, NewToken, Role};
+use reprise_farm::coordinator::{Config, Coordinator};
 use reprise_farm::database::{Database, Error, Settings};
 use reprise_farm::fixtures::{FakeWorker, Postgres, TestDatabase, fake};
 use std::io::Cursor;
@@ -284,4 +285,81 @@ fn a_running_coordinator_leaves_a_primary_that_goes_on_after_a_promotion() {
         std::thread::sleep(Duration::from_millis(100));
         reader.tokens().is_ok_and(|all| all.iter().any(|it| it.name == "bob"))
     }));
+}
+
+#[test]
+fn an_archiver_does_not_pass_for_a_detached_standby_that_takes_no_connections() {
+    let (primary, mut standby) = pair();
+    let db = Database::open(&(Postgres::url_of(&[&primary, &standby]) + "?user=plain")).unwrap();
+    let _archiver = primary.archiver("wal");
+    standby.sql("ALTER SYSTEM SET primary_conninfo = ''");
+    standby.restart_without_connections();
+    primary.until("SELECT application_name || sync_state FROM pg_stat_replication", "walsync");
+    assert!(!takes_a_write(&db));
+    primary.sql("ALTER SYSTEM SET synchronous_standby_names = 'ANY 1 (walreceiver, wal)'");
+    primary.sql("SELECT pg_reload_conf()");
+    assert!(!takes_a_write(&db));
+}
+
+#[test]
+fn a_coordinator_that_starts_while_the_standby_is_away_waits_for_it() {
+    let (primary, mut standby) = pair();
+    let url = Postgres::url_of(&[&primary, &standby]);
+    Database::open(&url).unwrap();
+    standby.crash();
+    let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&url) };
+    let starting = std::thread::spawn(|| Coordinator::start(config).map(drop));
+    primary.until(&format!("SELECT count(*) {WAITING} AND now() - query_start > '6s'"), "1");
+    standby.restart();
+    starting.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_server_may_hide_pg_stat_activity() {
+    let (primary, standby) = pair();
+    primary.sql("REVOKE SELECT ON pg_stat_activity FROM PUBLIC");
+    standby.until("SELECT has_table_privilege('plain', 'pg_stat_activity', 'SELECT')", "f");
+    assert!(open_as_each_role(&[&primary, &standby]).iter().all(takes_a_write));
+}
+
+/// Has `address` lead to this server, and gives it as a URL's host.
+fn lead(address: &std::path::Path, server: &Postgres) -> String {
+    let _ = std::fs::remove_file(address);
+    std::os::unix::fs::symlink(server.socket_folder(), address).unwrap();
+    address.to_str().unwrap().replace('/', "%2F")
+}
+
+/// A URL whose hosts are the links `0`, `1` and so on in this folder.
+fn url_through(links: &tempfile::TempDir, servers: &[&Postgres]) -> String {
+    let hosts =
+        servers.iter().enumerate().map(|(at, it)| lead(&links.path().join(at.to_string()), it));
+    format!("postgres://plain@{}/postgres", Vec::from_iter(hosts).join(","))
+}
+
+#[test]
+fn a_promotion_is_forgotten_once_no_host_has_its_timeline() {
+    let ((primary, standby), links) = (pair(), tempfile::tempdir_in("/tmp").unwrap());
+    let mut third = primary.standby();
+    let db = Database::open(&url_through(&links, &[&primary, &standby, &third])).unwrap();
+    third.sql("SELECT pg_promote()");
+    assert!(!takes_a_write(&db));
+    third.crash();
+    assert!(!takes_a_write(&db), "it may come back");
+    let copied_anew = primary.standby();
+    lead(&links.path().join("2"), &copied_anew);
+    assert!((0..300).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        takes_a_write(&db)
+    }));
+}
+
+#[test]
+fn a_coordinator_starts_while_one_of_two_proxies_is_down() {
+    let ((primary, _standby), links) = (pair(), tempfile::tempdir_in("/tmp").unwrap());
+    let url = url_through(&links, &[&primary, &primary]);
+    Database::open(&url).unwrap().sweep().unwrap();
+    std::fs::remove_file(links.path().join("1")).unwrap();
+    assert!(takes_a_write(&Database::open(&url).unwrap()));
+    let other_hosts = url.replace("%2F1/", "%2F2/");
+    assert!(!takes_a_write(&Database::open(&other_hosts).unwrap()));
 }

@@ -441,3 +441,20 @@ fn a_lost_build_shows_in_the_audit_of_a_campaign_whose_recheck_alone_failed() {
     fs::remove_file(file_of(store.path(), "second").unwrap()).unwrap();
     assert_eq!(farm.db.audit(id).unwrap().problems, ["the build that its findings need is gone"]);
 }
+
+#[test]
+fn the_former_place_serves_again_once_the_new_one_is_called_lost() {
+    let (farm, old) = with_store(TestDatabase::sqlite());
+    let early = upload(&farm.db, &["early"]);
+    let new = copy_of(&old);
+    upload(&start_on(&farm.database, new.path()).unwrap(), &["late"]);
+    let refusal = || start_on(&farm.database, old.path()).err().expect("it is refused").to_string();
+    assert!(!refusal().contains("empty file"));
+    drop(new);
+    for lack in ["a former one", "lacks 1 of their files"] {
+        let why = refusal();
+        assert!(why.contains(lack), "{why}");
+        fs::write(why.split_once("make the empty file ").expect("it says how").1, "").unwrap();
+    }
+    assert_eq!(executable_of(&start_on(&farm.database, old.path()).unwrap(), &early), b"early");
+}

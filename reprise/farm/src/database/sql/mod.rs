@@ -12,6 +12,7 @@ pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
 use crate::database::{Error, Trust};
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
@@ -69,6 +70,10 @@ trait Connection: Send {
 trait Backend: Send + Sync {
     fn connect(&self) -> Result<Box<dyn Connection>, Error>;
 
+    fn recall_proxies(&self, _known: &BTreeSet<String>) {}
+
+    fn record_proxies(&self, _known: &mut BTreeSet<String>) {}
+
     fn dialect(&self) -> &'static Dialect;
 }
 
@@ -115,6 +120,16 @@ impl Pool {
         };
         let (idle, busy, freed, writing) = Default::default();
         Ok(Pool { backend, idle, busy, freed, writing })
+    }
+
+    /// Tells it which lists of hosts are known to lead to one server.
+    pub fn recall_proxies(&self, known: &BTreeSet<String>) {
+        self.backend.recall_proxies(known);
+    }
+
+    /// Brings those up to date with what it has heard of its own hosts.
+    pub fn record_proxies(&self, known: &mut BTreeSet<String>) {
+        self.backend.record_proxies(known);
     }
 
     /// Makes the tables unless they are there, and tells `then` whether it did.

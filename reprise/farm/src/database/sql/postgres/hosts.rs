@@ -39,9 +39,13 @@ pub(super) struct Hosts {
 
 struct Heard {
     answers: Vec<Answer>,
-    /// The latest on which any host has taken writes.
+    /// The latest on which any host has taken writes, unless that promotion was undone.
     timeline: u32,
-    /// Whether two hosts have led to one server, as proxies do.
+    /// The host that was first seen on it.
+    promoted: usize,
+    /// The latest timeline on which this process has acknowledged a commit.
+    acknowledged: u32,
+    /// Whether two hosts have led to one server, as proxies do, and not to a primary and a standby since.
     are_proxies: bool,
 }
 
@@ -55,7 +59,13 @@ struct Answer {
 impl Hosts {
     pub fn watch(servers: &Arc<Servers>) -> Hosts {
         let none = Answer { standing: Standing::Unknown, round: 0, is_awaited: true };
-        let heard = Heard { answers: vec![none; servers.count()], timeline: 0, are_proxies: false };
+        let heard = Heard {
+            answers: vec![none; servers.count()],
+            timeline: 0,
+            promoted: 0,
+            acknowledged: 0,
+            are_proxies: false,
+        };
         let hosts = Hosts { round: watch::Sender::new(0), heard: watch::Sender::new(heard) };
         for host in 0..servers.count() {
             let probe = Probe::new(Arc::clone(servers), host);
@@ -67,6 +77,20 @@ impl Hosts {
     /// The latest timeline on which any host has taken writes.
     pub fn timeline(&self) -> u32 {
         self.heard.borrow().timeline
+    }
+
+    pub fn are_proxies(&self) -> bool {
+        self.heard.borrow().are_proxies
+    }
+
+    /// Takes another process's word for it, since one of them may be down by now.
+    pub fn take_for_proxies(&self) {
+        self.heard.send_modify(|it| it.are_proxies = true);
+    }
+
+    /// Notes that a host has taken writes on this timeline.
+    pub fn saw(&self, host: usize, timeline: u32) {
+        self.heard.send_modify(|it| it.saw(host, timeline));
     }
 
     /// Refuses a primary on this timeline, if it has been replaced.
@@ -86,6 +110,7 @@ impl Hosts {
                 self.ask_all().await;
                 self.check(timeline)?;
                 if place.is_none_or(|place| self.heard.borrow().is_on_standby(timeline, place)) {
+                    self.heard.send_modify(|it| it.acknowledged = it.acknowledged.max(timeline));
                     return Ok(());
                 }
                 sleep(pause).await;
@@ -93,12 +118,17 @@ impl Hosts {
             }
         };
         timeout(TIMEOUT, wait).await.map_err(|_| {
-            Error::Unavailable(
+            let mut why = String::from(
                 "no standby is known to have a commit, which another receiver that \
                  synchronous_standby_names matches may have confirmed; start a standby, and let the \
-                 farm connect to it or grant pg_read_all_stats to the farm's role"
-                    .into(),
-            )
+                 farm connect to it or grant pg_read_all_stats to the farm's role",
+            );
+            for (host, answer) in self.heard.borrow().answers.iter().enumerate() {
+                if let Standing::Failed(error) = &answer.standing {
+                    why += &format!("; host {} of the URL could not be asked: {error}", host + 1);
+                }
+            }
+            Error::Unavailable(why)
         })?
     }
 
@@ -112,10 +142,39 @@ impl Hosts {
 }
 
 impl Heard {
+    fn saw(&mut self, host: usize, timeline: u32) {
+        if timeline > self.timeline {
+            (self.promoted, self.timeline) = (host, timeline);
+            self.answers[host].standing = Standing::Unknown;
+        }
+    }
+
+    fn has_stepped_down(&self) -> bool {
+        matches!(self.answers[self.promoted].standing, Standing::Standby { .. })
+    }
+
+    /// The primary and its timeline, if every host shows that nothing is left of a later one.
+    fn after_undone_promotion(&self) -> Option<(usize, u32)> {
+        let (mut primary, mut latest) = (None, self.acknowledged);
+        for (host, answer) in self.answers.iter().enumerate() {
+            latest = latest.max(match &answer.standing {
+                _ if !answer.is_awaited => return None,
+                Standing::Standby { timeline, .. } => (*timeline)?,
+                Standing::Primary(it) => {
+                    primary = primary.max(Some((it.timeline, host)));
+                    it.timeline
+                }
+                _ => return None,
+            });
+        }
+        let (timeline, host) = primary?;
+        (timeline == latest && self.has_stepped_down()).then_some((host, timeline))
+    }
+
     fn take(&mut self, host: usize, answer: Answer) {
         let before = std::mem::replace(&mut self.answers[host].standing, Standing::Unknown);
         if let Standing::Primary(now) = &answer.standing {
-            self.timeline = self.timeline.max(now.timeline);
+            self.saw(host, now.timeline);
             let has_same_receivers =
                 matches!(before, Standing::Primary(it) if it.hidden == now.hidden);
             for other in &mut self.answers {
@@ -128,16 +187,25 @@ impl Heard {
             }
         }
         self.answers[host] = answer;
+        let standings = || self.answers.iter().filter(|it| it.is_awaited).map(|it| &it.standing);
+        let are_distinct = standings().any(|it| matches!(it, Standing::Primary(_)))
+            && standings().any(|it| matches!(it, Standing::Standby { .. }));
+        self.are_proxies &= !are_distinct;
+        if let Some(primary) = self.after_undone_promotion() {
+            (self.promoted, self.timeline) = primary;
+        }
     }
 
     fn is_on_standby(&self, timeline: u32, place: i64) -> bool {
         let standings = || self.answers.iter().map(|it| &it.standing);
         let closed = standings().filter(|it| matches!(it, Standing::Closed)).count();
         standings().any(|standing| match standing {
-            Standing::Standby { received } => *received >= place,
+            Standing::Standby { received, .. } => *received >= place,
             Standing::Primary(it) if it.timeline == timeline => {
-                // Nobody can be asked about these, so there must be a standby for each.
-                let are_standbys = self.are_proxies || it.hidden.len() <= closed;
+                // Nobody can be asked about these, so there must be a standby for each. One that
+                // runs need not be attached, so there must be no name left for another receiver.
+                let are_standbys = self.are_proxies
+                    || it.names.is_some_and(|names| names.max(it.hidden.len()) <= closed);
                 it.replicated >= place || (!it.hidden.is_empty() && are_standbys)
             }
             _ => false,
@@ -153,7 +221,8 @@ async fn keep_asking(
 ) {
     while rounds.has_changed().is_ok() {
         let round = *rounds.borrow_and_update();
-        let mut asked = pin!(probe.ask());
+        let with_timeline = heard.borrow().has_stepped_down();
+        let mut asked = pin!(probe.ask(with_timeline));
         let (standing, is_in_time) = match timeout(PATIENCE, &mut asked).await {
             Ok(standing) => (standing, true),
             Err(_) => {
@@ -161,7 +230,7 @@ async fn keep_asking(
                 (asked.await, false)
             }
         };
-        let is_connected = !matches!(standing, Standing::Unknown | Standing::Closed);
+        let is_connected = matches!(standing, Standing::Standby { .. } | Standing::Primary(_));
         let is_awaited = is_connected && is_in_time;
         heard.send_modify(|it| it.take(host, Answer { standing, round, is_awaited }));
         match is_connected {

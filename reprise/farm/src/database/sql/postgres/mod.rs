@@ -22,8 +22,8 @@ use hosts::Hosts;
 use keepalive::Keepalive;
 use primary::{Primary, Search};
 use servers::Servers;
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -93,8 +93,9 @@ impl Backend for Postgres {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.map_err(|error| Error::Unavailable(error.to_string()))?;
         let latest = self.hosts.as_ref().map_or(0, |it| it.timeline());
-        let Primary { timeline, client, warned: unreplicated, .. } =
+        let Primary { host, timeline, client, warned: unreplicated, .. } =
             runtime.block_on(self.search.find(&self.servers, latest))?;
+        self.hosts.iter().for_each(|it| it.saw(host, timeline));
         let session = Arc::new(Session { runtime: Some(runtime), client });
         session.script(settings::SESSION)?;
         let pinged = Arc::downgrade(&session);
@@ -115,6 +116,19 @@ impl Backend for Postgres {
             timeline,
             trust: self.trust,
         }))
+    }
+
+    fn recall_proxies(&self, known: &BTreeSet<String>) {
+        if known.contains(&self.servers.names()) {
+            self.hosts.iter().for_each(|it| it.take_for_proxies());
+        }
+    }
+
+    fn record_proxies(&self, known: &mut BTreeSet<String>) {
+        match self.hosts.as_ref().is_some_and(|it| it.are_proxies()) {
+            true => known.insert(self.servers.names()),
+            false => known.remove(&self.servers.names()),
+        };
     }
 
     fn dialect(&self) -> &'static Dialect {

@@ -29,7 +29,7 @@ const STANDING: &str = "SELECT left(pg_walfile_name(pg_current_wal_lsn()), 8),
 
 /// A connection to a host that takes writes.
 pub(super) struct Primary {
-    host: usize,
+    pub host: usize,
     pub client: Client,
     /// Set whenever the server sends a warning.
     pub warned: Arc<AtomicBool>,
@@ -37,7 +37,7 @@ pub(super) struct Primary {
     is_followed: bool,
 }
 
-/// Remembers the last search, so that none goes back to an earlier timeline.
+/// Remembers the last search, so that the next need not wait for every host.
 #[derive(Default)]
 pub(super) struct Search(Mutex<Option<Found>>);
 
@@ -59,11 +59,11 @@ impl Search {
         let mut deadline = Instant::now() + TIMEOUT;
         while let Ok(Some(attempt)) = timeout_at(deadline, attempts.next()).await {
             let last = *memory();
-            let latest = last.map_or(latest, |it| it.timeline.max(latest));
             match (attempt, last) {
                 (Err(why), _) => troubles.push(why),
                 (Ok(it), _) if it.timeline < latest => troubles.push(format!(
-                    "host {} of the URL is an old primary, on timeline {} and not {latest}",
+                    "host {} of the URL is an old primary, on timeline {} and not {latest} (if \
+                     that one is gone for good, restart the coordinators)",
                     it.host + 1,
                     it.timeline
                 )),
@@ -83,13 +83,9 @@ impl Search {
             }
         }
         if let Some(best) = writable.into_iter().max_by_key(|it| (it.timeline, Reverse(it.host))) {
-            let mut last = memory();
-            if last.is_none_or(|last| last.timeline <= best.timeline) {
-                *last =
-                    Some(Found { host: best.host, timeline: best.timeline, at: Instant::now() });
-                return Ok(best);
-            }
-            troubles.push("the primary has just changed".into());
+            *memory() =
+                Some(Found { host: best.host, timeline: best.timeline, at: Instant::now() });
+            return Ok(best);
         }
         troubles.extend((!attempts.is_empty()).then(|| format!("no answer in {TIMEOUT:?}")));
         // In a fixed order, since an outage is logged again whenever its message changes.

@@ -3,6 +3,7 @@
 use super::TIMEOUT;
 use super::in_time;
 use super::servers::Servers;
+use crate::database::Error;
 use std::sync::Arc;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Statement};
@@ -11,20 +12,26 @@ use tokio_postgres::{Client, Statement};
 /// `pg_read_all_stats` sees no sender's state or positions.
 const STANDING: &str = r#"WITH receivers AS (
         SELECT sender.*, datid IS NULL AS is_physical
-        FROM pg_stat_replication AS sender JOIN pg_stat_activity USING (pid))
+        FROM pg_stat_replication AS sender JOIN pg_stat_get_activity(NULL) USING (pid)),
+    names AS (
+        SELECT lower(coalesce(word[1], word[2])) AS name FROM regexp_matches(
+            regexp_replace(current_setting('synchronous_standby_names'), '^[^"(]*[(]', ''),
+            '"([^"]+)"|([^[:space:],()"]+)', 'g') AS word)
     SELECT CASE WHEN NOT pg_is_in_recovery() THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,
         (SELECT CAST(greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn()) - '0/0' AS BIGINT)
          FROM pg_stat_wal_receiver),
         (SELECT CAST(max(flush_lsn - '0/0') AS BIGINT) FROM receivers
          WHERE is_physical AND replay_lsn IS NOT NULL),
         (SELECT array_agg(pid ORDER BY pid) FROM receivers
-         WHERE EXISTS (
-             SELECT FROM regexp_matches(
-                 current_setting('synchronous_standby_names'), '"([^"]+)"|([^[:space:],()"]+)', 'g') AS word
-             WHERE lower(coalesce(word[1], word[2])) IN ('*', lower(application_name)))
+         WHERE EXISTS (SELECT FROM names WHERE name IN ('*', lower(application_name)))
          HAVING bool_and(state IS NULL AND is_physical
-                         AND application_name NOT IN ('pg_receivewal', 'pg_basebackup'))),
-        CAST(pg_postmaster_start_time() AS TEXT)"#;
+                         AND application_name NOT IN ('pg_receivewal', 'pg_basebackup', 'barman_receive_wal'))),
+        CAST(pg_postmaster_start_time() AS TEXT),
+        (SELECT count(*) FROM names HAVING bool_and(name <> '*'))"#;
+
+/// The latest timeline of which a standby has replayed anything.
+const REPLAYED: &str = "SELECT greatest(timeline_id, min_recovery_end_timeline)
+    FROM pg_control_checkpoint(), pg_control_recovery()";
 
 /// A server that is starting or stopping refuses with the same code, so only the words tell.
 const NO_HOT_STANDBY: &str = "Hot standby mode is disabled";
@@ -32,11 +39,15 @@ const NO_HOT_STANDBY: &str = "Hot standby mode is disabled";
 #[derive(Clone)]
 pub(super) enum Standing {
     Unknown,
+    /// It takes connections, but the question failed with this error.
+    Failed(String),
     /// A standby that runs with `hot_standby = off`.
     Closed,
     /// It has the log up to this place.
     Standby {
         received: i64,
+        /// Known only if that was asked for, and it follows a server.
+        timeline: Option<u32>,
     },
     Primary(Writable),
 }
@@ -50,6 +61,8 @@ pub(super) struct Writable {
     pub replicated: i64,
     /// The senders that may confirm a commit, if it hides what they serve and each may serve a standby.
     pub hidden: Vec<i32>,
+    /// How many names may confirm a commit, unless any may.
+    pub names: Option<usize>,
 }
 
 pub(super) struct Probe {
@@ -63,9 +76,21 @@ impl Probe {
         Probe { servers, host, open: None }
     }
 
-    pub async fn ask(&mut self) -> Standing {
+    pub async fn ask(&mut self, with_timeline: bool) -> Standing {
+        let mut standing = self.ask_standing().await;
+        if let Standing::Standby { received: 1.., timeline } = &mut standing
+            && with_timeline
+            && let Some((client, _)) = &self.open
+            && let Ok(row) = in_time(client.query_one(REPLAYED, &[])).await
+        {
+            *timeline = Some(row.get::<_, i32>(0) as u32);
+        }
+        standing
+    }
+
+    async fn ask_standing(&mut self) -> Standing {
         if let Some(open) = self.open.take()
-            && let Some(standing) = self.ask_over(open).await
+            && let Ok(standing) = self.ask_over(open).await
         {
             return standing;
         }
@@ -74,21 +99,28 @@ impl Probe {
             Ok(Err(why)) if why.contains(NO_HOT_STANDBY) => return Standing::Closed,
             _ => return Standing::Unknown,
         };
-        let Ok(query) = in_time(client.prepare(STANDING)).await else { return Standing::Unknown };
-        self.ask_over((client, query)).await.unwrap_or(Standing::Unknown)
+        let asked = async {
+            let query = in_time(client.prepare(STANDING)).await?;
+            self.ask_over((client, query)).await
+        };
+        asked.await.unwrap_or_else(|error| Standing::Failed(error.to_string()))
     }
 
     /// Keeps the connection if it works.
-    async fn ask_over(&mut self, (client, query): (Client, Statement)) -> Option<Standing> {
-        let row = in_time(client.query_one(&query, &[])).await.ok()?;
+    async fn ask_over(&mut self, (client, query): (Client, Statement)) -> Result<Standing, Error> {
+        let row = in_time(client.query_one(&query, &[])).await?;
         self.open = Some((client, query));
         let [received, replicated] = [1, 2].map(|it| row.get::<_, Option<i64>>(it).unwrap_or(0));
-        let Some(timeline) = row.get(0) else { return Some(Standing::Standby { received }) };
-        Some(Standing::Primary(Writable {
-            timeline: u32::from_str_radix(timeline, 16).ok()?,
+        let Some(timeline) = row.get(0) else {
+            return Ok(Standing::Standby { received, timeline: None });
+        };
+        Ok(Standing::Primary(Writable {
+            timeline: u32::from_str_radix(timeline, 16)
+                .map_err(|error| Error::Unavailable(error.to_string()))?,
             started: row.get(4),
             replicated,
             hidden: row.get::<_, Option<_>>(3).unwrap_or_default(),
+            names: row.get::<_, Option<i64>>(5).map(|it| it as usize),
         }))
     }
 }
