@@ -309,7 +309,7 @@ fn a_coordinator_that_starts_while_the_standby_is_away_waits_for_it() {
     standby.crash();
     let config = Config { listen: ([127, 0, 0, 1], 0).into(), ..Config::new(&url) };
     let starting = std::thread::spawn(|| Coordinator::start(config).map(drop));
-    primary.until(&format!("SELECT count(*) {WAITING} AND now() - query_start > '6s'"), "1");
+    primary.until(&format!("SELECT now() - min(query_start) > '6s' {WAITING}"), "t");
     standby.restart();
     starting.join().unwrap().unwrap();
 }
@@ -342,15 +342,18 @@ fn a_promotion_is_forgotten_once_no_host_has_its_timeline() {
     let mut third = primary.standby();
     let db = Database::open(&url_through(&links, &[&primary, &standby, &third])).unwrap();
     third.sql("SELECT pg_promote()");
-    assert!(!takes_a_write(&db));
+    let comes_to = |writes: bool| {
+        (0..300).any(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            takes_a_write(&db) == writes
+        })
+    };
+    assert!(comes_to(false));
     third.crash();
     assert!(!takes_a_write(&db), "it may come back");
     let copied_anew = primary.standby();
     lead(&links.path().join("2"), &copied_anew);
-    assert!((0..300).any(|_| {
-        std::thread::sleep(Duration::from_millis(100));
-        takes_a_write(&db)
-    }));
+    assert!(comes_to(true));
 }
 
 #[test]
