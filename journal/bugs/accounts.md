@@ -36,3 +36,5 @@ A fixed bug has a file here that begins with its ID, or is named in the title of
 | The fixes of evidence and excuses | tv-1 to 8 | Narrower cases of tv-4, 5 and 8, by reading |
 | The fixes of quorums and pipelines | places-2 to 5 and 7; pipelines-6 and 8 | Part of places-2, places-5 and pipelines-8 |
 | A hunt of the clean store | | No whole chain forms while old messages echo: [its plan](../real-bugs/proposals-time-out-among-echoes.plan.json) is not diagnosed. |
+| The fixes of damage | damage-1 and 2 | |
+| The fixes of failover | tfail-1, 2 and 4 to 7 | tfail-3 is a recorded cost. Narrower cases of tfail-2 and 6, by reading |
