@@ -4,4 +4,4 @@ Found by `efficiency_catches_a_chain_that_never_settles`, when longer messages c
 
 The client that visits nodes at rest sends an order to recover, which a node obeys if the chain happens to be changing. The check did not count that order, and reported that `recover` had denied it.
 
-It now counts each such order that was not refused.
+At first it counted each such order that was not refused, which a second reader found too lenient. Only that client lists nodes from last to first, so the check now leaves out exactly its orders.

@@ -19,4 +19,4 @@ Forgetting a dead node, as a real process does, would fill the memory of a proce
 `a_panic_after_exit_only_ends_the_handler` and `a_dead_processs_destructor_is_not_judged` in `reprise/sim/tests/sim/real_host.rs`. `a_panic_after_a_node_exits_is_no_crash` in `reprise/driver/tests/supervision/os_shim.rs`.
 
 ## Cost, and what is left
-`process::exit` or a sleep after `Host::exit` is still a finding, since a trap cannot unwind. Two destructors of one node that both panic still abort, as Rust has it, unless they look at `thread::panicking`.
+A trapped call, a signal or a hang, after `Host::exit` or in a destructor, is still a finding, since a trap cannot unwind. Two destructors of one node that both panic still abort, as Rust has it, unless they look at `thread::panicking`.

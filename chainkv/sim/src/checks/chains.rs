@@ -26,6 +26,7 @@ pub struct Chains {
     /// For each node and each of its places, the highest epoch whose CONFIRM named it there.
     named: BTreeMap<(NodeId, u64), Epoch>,
     boot_or_exit_at: Span,
+    left_to_mend_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
     /// Whether a gateway has ever submitted a client's write.
@@ -93,6 +94,11 @@ impl Chains {
     pub fn first_with(&self, node: NodeId) -> Option<Epoch> {
         let process = Member { node, boot: self.machines[node.index()].running? };
         self.started.iter().find(|(it, _)| it.members.contains(&process)).map(|(it, _)| it.epoch)
+    }
+
+    /// When a process last booted, ended or asked to be left out.
+    pub fn coming_or_going_at(&self) -> Span {
+        self.boot_or_exit_at.max(self.left_to_mend_at)
     }
 
     /// When a process last booted or ended.
@@ -309,7 +315,7 @@ impl Chains {
                 (self.boot_or_exit_at, self.has_had_planned_stop) = (world.now(), true);
             }
             CheckEvent::LeavesToMend => {
-                (machine.mending, self.boot_or_exit_at) = (machine.running, world.now());
+                (machine.mending, self.left_to_mend_at) = (machine.running, world.now());
             }
             CheckEvent::SnapshotInstalled => machine.mending = None,
             CheckEvent::DamageFound => machine.found_damage = true,

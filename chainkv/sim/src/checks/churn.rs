@@ -46,7 +46,7 @@ impl Churn {
     fn is_used_to_slow_disks(&self, View { world, chains, .. }: &View<'_>) -> bool {
         steady_slowness(*world, world.now()).is_some_and(|by| {
             let since = world.now().saturating_sub(self.settling + by * SETTLING_SYNCS);
-            chains.boot_or_exit_at() < since && steady_slowness(*world, since).is_some()
+            chains.coming_or_going_at() < since && steady_slowness(*world, since).is_some()
         })
     }
 
@@ -54,8 +54,9 @@ impl Churn {
         let View { world, chains, .. } = *view;
         let Some((old, created)) = chains.before(new.epoch) else { return Ok(()) };
         let lately = world.now().saturating_sub(self.settling);
-        let steady =
-            |since| steadily_untouched(world, since).filter(|_| chains.boot_or_exit_at() < since);
+        let steady = |since| {
+            steadily_untouched(world, since).filter(|_| chains.coming_or_going_at() < since)
+        };
         let are_among = |members: &[Member], nodes: [bool; _]| {
             members.iter().all(|&member| nodes[member.node.index()] && chains.is_staying(member))
         };

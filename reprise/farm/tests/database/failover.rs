@@ -342,18 +342,22 @@ fn a_promotion_is_forgotten_once_no_host_has_its_timeline() {
     let mut third = primary.standby();
     let db = Database::open(&url_through(&links, &[&primary, &standby, &third])).unwrap();
     third.sql("SELECT pg_promote()");
-    let comes_to = |writes: bool| {
-        (0..300).any(|_| {
-            std::thread::sleep(Duration::from_millis(100));
-            takes_a_write(&db) == writes
-        })
-    };
-    assert!(comes_to(false));
+    // A coordinator that asks a host again has taken in its last answer.
+    for _ in 0..3 {
+        let since = third.sql("SELECT now()");
+        let asking =
+            format!("pg_stat_activity WHERE usename = 'plain' AND query_start > '{since}'");
+        third.until(&format!("SELECT count(*) > 0 FROM {asking}"), "t");
+    }
+    assert!(!takes_a_write(&db));
     third.crash();
     assert!(!takes_a_write(&db), "it may come back");
     let copied_anew = primary.standby();
     lead(&links.path().join("2"), &copied_anew);
-    assert!(comes_to(true));
+    assert!((0..300).any(|_| {
+        std::thread::sleep(Duration::from_millis(100));
+        takes_a_write(&db)
+    }));
 }
 
 #[test]
