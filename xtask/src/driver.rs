@@ -42,10 +42,25 @@ pub struct Driver {
 impl Driver {
     /// Runs one command with `--json`. Finding a failure is an answer, and not an error.
     pub fn json(&self, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
+        self.json_unless(arguments, |status| !matches!(status, 0 | 1 | 3))
+    }
+
+    /// Runs a hunt, whose verdict is an answer even if it is `unsupported`.
+    pub fn verdict(&self, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
+        let hunt = self.json_unless(arguments, |status| status > 3)?;
+        ensure!(hunt["verdict"].is_string(), "the hunt has no verdict: {hunt}");
+        Ok(hunt)
+    }
+
+    fn json_unless(
+        &self,
+        arguments: &[impl AsRef<OsStr>],
+        is_error: fn(i32) -> bool,
+    ) -> Result<Value> {
         let mut command = Command::new(&self.path);
         command.current_dir(&self.directory).args(arguments).arg("--json");
         let output = command.output().with_context(|| format!("cannot start {command:?}"))?;
-        if !matches!(output.status.code(), Some(0 | 1 | 3)) {
+        if output.status.code().is_none_or(is_error) {
             bail!("{command:?} failed:\n{}", String::from_utf8_lossy(&output.stderr));
         }
         let text = String::from_utf8_lossy(&output.stdout);

@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<()> {
         if state.exists() {
             std::fs::remove_dir_all(&state)?;
         }
-        let hunt = driver.json(&[
+        let hunt = driver.verdict(&[
             "hunt".into(),
             "--first".into(),
             format!("--base={base}"),

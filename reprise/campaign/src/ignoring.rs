@@ -72,6 +72,13 @@ impl Goal {
         Ok(batch)
     }
 
+    /// Counts a run that only confirms or examines a failure. A change's budget is not spent on that, or
+    /// its base's bugs would leave it little search.
+    pub(crate) fn charge_for_failure(&self, run: &Run, totals: &mut Totals) {
+        totals.cpu += run.cpu;
+        totals.recheck_cpu += run.cpu * u32::from(self.base.is_some());
+    }
+
     /// Whether a plan's failure with this symptom is put down to one of the `chosen` ignored findings.
     pub fn is_put_down_to(
         &self,
@@ -156,11 +163,7 @@ impl Goal {
                 continue;
             }
             let run = |plan: &Plan| {
-                runner.run(&Input::Plan(plan)).inspect(|run| {
-                    totals.cpu += run.cpu;
-                    // A change's budget is not spent on its base's bugs.
-                    totals.recheck_cpu += run.cpu * u32::from(self.base.is_some());
-                })
+                runner.run(&Input::Plan(plan)).inspect(|run| self.charge_for_failure(run, totals))
             };
             let likeness = KnownBug::examine(&known, (plan, failure_type), catalog, run)?;
             totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same(_)));
@@ -175,7 +178,7 @@ impl Goal {
             };
             // It is to be a finding's example, so it gets its second run as any other does.
             let checked = runner.check(&Input::Plan(&other.plan))?;
-            totals.cpu += checked.cpu;
+            self.charge_for_failure(&checked, totals);
             if checked.failure.is_some() {
                 other.run = checked;
             }

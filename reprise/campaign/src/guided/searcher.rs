@@ -496,7 +496,7 @@ impl Searcher {
         self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
         if !self.is_sampled(&failure_type) {
             let run = runner.run(&Input::Plan(&plan))?;
-            batch.tally.totals.cpu += run.cpu;
+            self.goal.charge_for_failure(&run, &mut batch.tally.totals);
             batch.tally.totals.guided.second_runs += 1;
             if run.failure.as_ref().is_some_and(|failure| FailureType::of(failure) == failure_type)
             {
@@ -543,7 +543,10 @@ impl Searcher {
         batch: &mut Batch,
     ) -> Result<(), RunError> {
         let mut run = runner.check(&Input::Plan(&plan))?;
-        batch.tally.totals.cpu += run.cpu;
+        match run.failure {
+            Some(_) => self.goal.charge_for_failure(&run, &mut batch.tally.totals),
+            None => batch.tally.totals.cpu += run.cpu,
+        }
         batch.tally.totals.guided.second_runs += 1;
         // The search shortens the calm, and a correct system may need all of it to recover. It
         // retries such a run itself, unless its process was killed first.

@@ -7,7 +7,7 @@ use anyhow::{Context as _, Result};
 use reprise_campaign::{Goal, State, StoredFinding};
 use reprise_driver::runner::{BuildId, RunError};
 use reprise_driver::triage::{
-    Attribution, BugOrigin, Change, FailureType, FindingId, Oracle, ShrunkFailure, Standing,
+    Attribution, BugOrigin, Change, Doubt, FailureType, FindingId, Oracle, ShrunkFailure, Standing,
     TriageError,
 };
 use reprise_plan::{DeclaredBug, FailureKind, Plan};
@@ -62,11 +62,12 @@ pub fn worth_of_ignored(
         }
     };
     let attribution = change.attribute(&example.with_context(|| format!("no plan shows {id}"))?)?;
+    let is_new = attribution.speaks_against_the_change()
+        && attribution.failed_on_base == 0
+        && attribution.doubt != Some(Doubt::BaseFailsToo);
     Ok(match attribution.origin {
         BugOrigin::Introduced | BugOrigin::Undecided if was_blamed => Worth::Accepted,
-        BugOrigin::Introduced if attribution.failed_on_base == 0 && !was_seen_on_base => {
-            Worth::Accepted
-        }
+        _ if is_new && !was_seen_on_base => Worth::Accepted,
         BugOrigin::Undecided if attribution.variations == 0 => Worth::BeyondBase,
         _ => Worth::Judged(attribution),
     })

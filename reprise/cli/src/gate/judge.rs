@@ -19,8 +19,8 @@ use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-/// The most failures with one symptom that are run on the base.
-const FAILURES_MAX: usize = 1_024;
+/// A failure's round and seed, and its plan if a recheck has recorded that.
+type Excused = (CampaignId, Seed, Option<Plan>);
 
 pub struct Judge<'a> {
     state: &'a State,
@@ -184,25 +184,31 @@ impl<'a> Judge<'a> {
         old.retain(|id| !is_accepted(id));
         let Some(first) = old.first() else { return Ok(()) };
         let mut runner = Runner::new(self.head);
-        let (catalog, mut places, mut plans) = (runner.catalog()?, Vec::new(), Vec::new());
-        for (place, plan) in failures {
-            if !self.wanted.is_put_down_to(
-                is_accepted,
-                (&mut runner, &catalog),
-                (&plan, &failure_type),
-            )? {
-                places.push(place);
-                plans.push(plan);
+        let (catalog, mut places, mut error) = (runner.catalog()?, Vec::new(), None);
+        let mut plan_of = |(round, seed, plan): Excused| -> Result<Option<Plan>> {
+            let plan = if plan.is_some() { plan } else { self.plan_of(round, seed, &mut runner)? };
+            let Some(mut plan) = plan else { return Ok(None) };
+            plan.report.stop_ignoring(&failure_type.property, &failure_type.symptom);
+            let (build, failure) = ((&mut runner, &catalog), (&plan, &failure_type));
+            if self.wanted.is_put_down_to(is_accepted, build, failure)? {
+                return Ok(None);
             }
-        }
+            places.push((round, seed));
+            Ok(Some(plan))
+        };
+        // There may be too many to hold at once.
+        let plans =
+            failures.into_iter().map_while(|it| plan_of(it).map_err(|it| error = Some(it)).ok());
+        let plans = plans.flatten();
         let is_beyond_base = origins.values().any(|it| *it == Worth::BeyondBase);
-        let search = |change: Change<'_>| match change.find_new_bug(&failure_type, &plans)? {
+        let search = |change: Change<'_>| match change.find_new_bug(&failure_type, plans)? {
             Some((index, new, attribution)) if attribution.variations > 0 || !is_beyond_base => {
                 Ok(Some((index, change.count_variations(new)?, attribution)))
             }
             _ => Ok(None),
         };
         let found = self.compare(last, format!("the failures of {first}"), search)?;
+        error.map_or(Ok(()), Err)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
         let (round, example_seed) = places[index];
@@ -232,13 +238,9 @@ impl<'a> Judge<'a> {
         Ok(self.state.replace_findings(round, &findings)?)
     }
 
-    /// The plans of the failures with a symptom that do not count against the change. Those of earlier
+    /// The failures with a symptom that do not count against the change. Those of earlier
     /// hunts come first, and then the unusual ones.
-    fn failures(
-        &self,
-        rounds: &[CampaignId],
-        failure_type: &FailureType,
-    ) -> Result<Vec<((CampaignId, Seed), Plan)>> {
+    fn failures(&self, rounds: &[CampaignId], failure_type: &FailureType) -> Result<Vec<Excused>> {
         let (mut failures, mut seeds) = (Vec::new(), Vec::new());
         for &round in rounds.iter().rev() {
             let findings = self.findings_of(round)?;
@@ -249,7 +251,7 @@ impl<'a> Judge<'a> {
                 if plain_type(&it.failure) == *failure_type
                     && !is_counted(FailureType::of(&it.failure))
                 {
-                    failures.push(((round, it.seed), it.plan));
+                    failures.push((round, it.seed, Some(it.plan)));
                 }
             }
             for (finding, own) in &findings {
@@ -264,22 +266,18 @@ impl<'a> Judge<'a> {
             );
         }
         seeds.sort_by_key(|&(rank, ..)| rank);
-        let (mut runner, mut seen) = (Runner::new(self.head), BTreeSet::new());
-        for (_, round, seed) in seeds.into_iter().filter(|it| seen.insert(it.2)).take(FAILURES_MAX)
-        {
-            let plan = match self.state.is_short_run(round, seed)? {
-                true => self.state.guided_plan(seed)?.map(|(_, plan)| plan),
-                false => {
-                    let profile = self.state.campaign(round)?.goal.profile;
-                    Some(runner.expand(seed, Profile::text(&profile))?)
-                }
-            };
-            failures.extend(plan.map(|plan| ((round, seed), plan)));
-        }
-        for (_, plan) in &mut failures {
-            plan.report.stop_ignoring(&failure_type.property, &failure_type.symptom);
-        }
+        let mut seen = BTreeSet::new();
+        seeds.retain(|it| seen.insert(it.2));
+        failures.extend(seeds.into_iter().map(|(_, round, seed)| (round, seed, None)));
         Ok(failures)
+    }
+
+    fn plan_of(&self, round: CampaignId, seed: Seed, runner: &mut Runner) -> Result<Option<Plan>> {
+        if self.state.is_short_run(round, seed)? {
+            return Ok(self.state.guided_plan(seed)?.map(|(_, plan)| plan));
+        }
+        let profile = self.state.campaign(round)?.goal.profile;
+        Ok(Some(runner.expand(seed, Profile::text(&profile))?))
     }
 
     /// Makes runs on both builds, at a round's expense but outside its budget.

@@ -115,13 +115,7 @@ pub(crate) fn call_counts(plan: &mut Plan) -> impl Iterator<Item = &mut u32> {
     let counts = plan.faults.iter_mut().flat_map(|Fault { on, crash_point, .. }| {
         [on.as_mut().map(|it| &mut it.after_calls), crash_point.as_mut().map(|it| &mut it.skip)]
     });
-    counts.flatten().filter(|count| **count > 0)
-}
-
-/// Draws each of those afresh, since an edit that adds or removes a call moves what they aim at.
-pub(crate) fn recount_calls(plan: &mut Plan) {
-    let mut rng = KeyedRng::new(plan.luck, u64::MAX);
-    call_counts(plan).for_each(|count| *count = rng.below(2 * u64::from(*count) + 3) as u32);
+    counts.flatten()
 }
 
 fn restore_load(plan: &mut Plan, rng: &mut KeyedRng) {

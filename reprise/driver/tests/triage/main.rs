@@ -2,6 +2,7 @@
 
 mod analyse;
 mod declared;
+mod near_the_plan;
 mod origin;
 mod same_bug;
 mod shrink;

@@ -3,7 +3,7 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{
-    BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError, analyse,
+    BugOrigin, Change, Doubt, FailureType, Oracle, ShrunkFailure, TriageError, analyse,
 };
 use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
@@ -12,13 +12,13 @@ use reprise_plan::{
 use std::ops::RangeInclusive;
 use xxhash_rust::xxh3::xxh3_64;
 
-fn edited(edit: u64, bugs: &[Bug]) -> Toy {
+pub fn edited(edit: u64, bugs: &[Bug]) -> Toy {
     let mut toy = Toy::with(bugs);
     toy.edit = edit;
     toy
 }
 
-fn failures(toy: &Toy, bug: Bug, plan_of: fn(u64) -> Plan) -> impl Iterator<Item = Plan> {
+pub fn failures(toy: &Toy, bug: Bug, plan_of: fn(u64) -> Plan) -> impl Iterator<Item = Plan> {
     (0..).map(plan_of).filter(move |plan| toy.culprit(plan) == Some(bug))
 }
 
@@ -120,8 +120,9 @@ impl Oracle for Rotated {
     }
 }
 
+/// The second may be a new bug, or a harmless edit that gives a second node the same work.
 #[test]
-fn moving_an_old_bug_to_another_node_is_not_blamed_but_adding_it_there_is() {
+fn moving_an_old_bug_to_another_node_passes_but_adding_it_there_does_not() {
     let base = Toy::with(&[Bug::OldLease]);
     for edit in 1..=5 {
         let origins = [&[1][..], &[0, 1]].map(|shifts| {
@@ -129,9 +130,11 @@ fn moving_an_old_bug_to_another_node_is_not_blamed_but_adding_it_there_is() {
             let crash = |luck| Plan { faults: vec![fault(9, 2, Action::Crash)], ..plan(luck, []) };
             let plan = (0..).map(crash).find(|it| head.run(it).unwrap().failure.is_some());
             let known = analyse(&head, &plan.unwrap()).unwrap();
-            Change { base: &base, head: &head }.attribute(&known).unwrap().origin
+            let found = Change { base: &base, head: &head }.attribute(&known).unwrap();
+            (found.origin, found.doubt)
         });
-        assert_eq!(origins, [BugOrigin::Inherited, BugOrigin::Introduced], "edit {edit}");
+        let added = (BugOrigin::Undecided, Some(Doubt::BaseFailsToo));
+        assert_eq!(origins, [(BugOrigin::Inherited, None), added], "edit {edit}");
     }
 }
 
@@ -210,9 +213,7 @@ fn an_edit_that_adds_or_removes_calls_before_an_old_bug_is_not_blamed() {
     assert_eq!(origin_of_counted(&Toy::with(&[]), 6..=6), BugOrigin::Introduced);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "it is blamed")]
 fn an_edit_that_adds_calls_within_an_old_bugs_window_is_not_blamed() {
     let origin = origin_of_counted(&Counted(Toy::with(&[]), 3..=5), 3..=6);
     assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
@@ -393,7 +394,8 @@ fn every_failure_is_run_on_the_base_however_long_they_are() {
     let mut plans = Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(1_000));
     plans.extend(failures(&head, Bug::BadSnapshot, wipe_then_crash).next());
     let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
-    let found = |plans| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
+    let found =
+        |plans: &[Plan]| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
     assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
     assert!(found(&plans[..1_000]).unwrap().is_none());
 }

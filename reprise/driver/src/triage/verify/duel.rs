@@ -1,13 +1,14 @@
-//! A sequential test of whether a failure of a changed build belongs to the change or to its base.
+//! A sequential test of whether a changed build fails more often than its base, near one plan.
 //!
 //! Each variation has fresh luck and runs on both builds. If both have the bug, one that fails on
 //! just one build is as likely to fail on either, however the change has shifted the schedule. One
 //! that fails on both says nothing, since an old bug may come before a new one. So only the first kind
-//! is scored, and only that kind has children. See journal/gate.md.
+//! is scored. None has children, which would inherit its bias. See journal/gate.md.
 
 use super::comparison::{Comparison, Observed, Trial};
 use super::origin::{Attribution, BugOrigin, Change};
 use super::population::Population;
+use super::search::{Catch, OnlyAfter, Search};
 use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::shrink::is_runaway;
@@ -15,91 +16,112 @@ use crate::triage::{FailureType, TriageError};
 use reprise_plan::{Failure, FailureKind, IgnoredSymptom, Plan};
 use std::collections::BTreeSet;
 
-const ROUND: usize = 32;
-/// A failure of the base alone outweighs this many of the change alone. So a change is blamed for an
-/// old bug only if it makes that more than so many times as likely.
-const BASE_WEIGHT: i64 = 4;
+pub(super) const ROUND: usize = 32;
+/// These take about ten core-seconds.
+pub(super) const STAGE_EVENTS: u64 = 15_000_000;
+/// A failure of the base alone outweighs this many of the change alone. So a change is held up by an
+/// old bug only if it makes that about so many times as likely.
+pub(super) const BASE_WEIGHT: i64 = 4;
 /// Two builds that fail each plan equally often reach this score once in 30,000 tests.
 const INTRODUCED_AT: i64 = 16;
-const INHERITED_AT: i64 = -12;
+/// A change that fails eight times as often reaches this one once in 300.
+const INHERITED_AT: i64 = -20;
+/// A plan is too fragile to be varied by itself if so many variations give fewer failures than this.
+const FRAGILE_AFTER: usize = 4 * ROUND;
+const FRAGILE_BELOW: usize = 2;
 /// So many failures of both builds, and hardly any of the change alone, leave no doubt. It takes four
 /// times as many if the base passes the plan itself.
 const SHARED_ENOUGH: usize = 16;
 /// If the base never fails, this many failures of the change are enough in the end.
 const UNMATCHED_ENOUGH: usize = 8;
 const VARIATIONS_MAX: usize = 2_048;
+/// Shrinking has searched the change with about so many runs.
+const SEARCH_RUNS_MIN: usize = 256;
 /// These take about a core-minute.
 const EVENTS_MAX: u64 = 100_000_000;
-/// An undecided failure holds the change up, so it gets this many times more.
+/// An answer that is still in doubt gets this many times more.
 const UNDECIDED_FACTOR: u64 = 8;
 /// A run that must be waited out, or is given up, counts as this many events.
 const RUNAWAY_EVENTS: u64 = 5_000_000;
+/// Luck makes the square of a sum so many times its variance, on one side, once in 140 times.
+const VARIANCES_MIN: i64 = 6;
 
 pub(super) struct Duel<'a> {
+    change: Change<'a>,
     /// The change is its `before`, which is the build that is known to have the bug.
     comparison: Comparison<'a>,
     population: Population,
-    failure: Failure,
+    pub failure: Failure,
+    /// The search of the change for sturdier plans, if the plan needed one.
+    sturdier: Option<Catch>,
 }
 
 impl<'a> Duel<'a> {
     pub fn start(change: &Change<'a>, plan: &Plan, failure: &Failure) -> Result<Self, TriageError> {
         let comparison = Comparison::start(Some(change.head), change.base, plan, Some(failure))?;
-        Ok(Duel { population: Population::new(&comparison), comparison, failure: failure.clone() })
+        let (population, failure) = (Population::new(&comparison), failure.clone());
+        Ok(Duel { change: *change, population, comparison, failure, sturdier: None })
+    }
+
+    pub fn plan(&self) -> &Plan {
+        &self.comparison.trials[0].plan
     }
 
     /// Runs a round of variations, or fewer if that would take more than about so many events.
     pub fn advance(&mut self, events: u64) -> Result<(), TriageError> {
-        self.advance_with(events, |_| ())
-    }
-
-    fn advance_with(&mut self, events: u64, edit: fn(&mut Plan)) -> Result<(), TriageError> {
         let (tried, each) =
             (self.comparison.variations(), self.cost_of(&self.comparison.trials[0]));
         let count = ((events / each.max(1)) as usize).clamp(1, ROUND);
-        let mut round =
-            self.population.next_round(self.comparison.after.catalog(), tried..tried + count);
-        round.iter_mut().for_each(edit);
-        self.population.learn(self.comparison.run(round)?, |trial| {
-            let [head, base] = sides(&self.failure, trial);
-            head != base
-        });
-        Ok(())
+        let round =
+            self.population.childless_round(self.change.base.catalog(), tried..tried + count);
+        self.comparison.run(round).map(drop)
     }
 
-    /// Runs variations until the answer is plain, or no more are allowed.
-    pub fn finish(&mut self) -> Result<Attribution, TriageError> {
+    /// Runs variations until the answer is plain, or no more are allowed. `Introduced` says only that
+    /// the change fails more often. A search for sturdier plans begins with the `hints`.
+    pub fn finish(&mut self, hints: &[Plan]) -> Result<Attribution, TriageError> {
         while self.plain_origin().is_none() && self.comparison.variations() < self.variations_max()
         {
-            let factor = if self.origin() == BugOrigin::Undecided { UNDECIDED_FACTOR } else { 1 };
-            if self.cost() >= factor * EVENTS_MAX {
+            let [head, base, _] = self.counts();
+            let is_alike = self.origin() == BugOrigin::Inherited && head <= 2 * base;
+            if self.cost() >= EVENTS_MAX * if is_alike { 1 } else { UNDECIDED_FACTOR } {
                 break;
+            }
+            if self.sturdier.is_none() && self.is_fragile() {
+                let search = Search { runs_max: VARIATIONS_MAX / 2, ..self.search(hints.iter()) };
+                let catch = search.on(&OnlyAfter(self.change))?;
+                catch.fittest.iter().for_each(|it| self.population.add_root(it.clone()));
+                self.sturdier = Some(catch);
             }
             self.advance(EVENTS_MAX / 2)?;
         }
-        let ([head, base, both], origin) = (self.counts(), self.origin());
-        let variations = self.comparison.variations();
+        let (variations, origin) = (self.comparison.variations(), self.origin());
         let hidden_on_base = if origin == BugOrigin::Inherited { 0 } else { self.hidden() };
         let origin = if hidden_on_base > 0 { BugOrigin::Undecided } else { origin };
-        let (failed, failed_on_base) = (head + both, base + both);
-        Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base })
+        let trials = || self.comparison.trials[1..].iter();
+        let [failed, failed_on_base] =
+            [0, 1].map(|side| trials().filter(|it| sides(&self.failure, it)[side]).count());
+        Ok(Attribution { origin, variations, failed, failed_on_base, hidden_on_base, doubt: None })
     }
 
-    /// Whether the plan's own variations, with this `edit` and no children, clear the change.
-    ///
-    /// An edit that shifts timing helps an old bug in some plans and hinders it in others. Children
-    /// inherit that, so one line of them can run up the score against either build. These variations
-    /// are independent. They may be too tame to show a deep bug, so only the base's failures can clear.
-    pub fn clears_without_breeding(mut self, edit: fn(&mut Plan)) -> Result<bool, TriageError> {
-        while self.plain_origin().is_none()
-            && self.origin() != BugOrigin::Introduced
-            && self.comparison.variations() < VARIATIONS_MAX / 2
-            && self.cost() < UNDECIDED_FACTOR * EVENTS_MAX
-        {
-            self.population = Population::new(&self.comparison);
-            self.advance_with(EVENTS_MAX / 2, edit)?;
+    fn is_fragile(&self) -> bool {
+        let tried = self.comparison.variations();
+        (tried >= FRAGILE_AFTER || self.cost() >= EVENTS_MAX)
+            && self.counts().iter().sum::<usize>() < FRAGILE_BELOW * (tried / FRAGILE_AFTER).max(1)
+    }
+
+    /// A search that begins at its plans and at `more`, with no less effort than the change has had.
+    pub fn search<'b>(&self, more: impl Iterator<Item = &'b Plan>) -> Search<'_> {
+        let sturdier = self.sturdier.iter().flat_map(|it| it.fittest.clone());
+        let tried = self.comparison.variations() + self.sturdier.as_ref().map_or(0, |it| it.tried);
+        Search {
+            head: self.change.head,
+            plan: self.plan(),
+            failure: &self.failure,
+            other_starts: sturdier.chain(more.cloned()).collect(),
+            runs_max: tried.max(SEARCH_RUNS_MIN),
+            events_max: self.cost().max(EVENTS_MAX) / 2,
         }
-        Ok(self.score() <= INHERITED_AT)
     }
 
     /// The answer if no more variations are run.
@@ -127,10 +149,12 @@ impl<'a> Duel<'a> {
         }
     }
 
-    /// The plans that failed on the change alone.
-    pub fn against_the_change(&self) -> impl Iterator<Item = &Plan> + Clone {
-        let trials = self.comparison.trials.iter();
-        trials.filter(|it| sides(&self.failure, it) == [true, false]).map(|it| &it.plan)
+    /// The plans and runs that showed the failure on the change, and those on the base.
+    pub fn failures(&self) -> [Vec<(&Plan, &Run)>; 2] {
+        [0, 1].map(|side| {
+            let trials = self.comparison.trials.iter().filter(|it| sides(&self.failure, it)[side]);
+            trials.filter_map(|it| Some((&it.plan, &it.sides().nth(side)?.run))).collect()
+        })
     }
 
     /// The other violations that ended the base's runs, if they did so in most of those that speak
@@ -184,8 +208,9 @@ impl<'a> Duel<'a> {
         head as i64 - BASE_WEIGHT * base as i64
     }
 
-    pub fn cost(&self) -> u64 {
-        self.comparison.trials.iter().map(|trial| self.cost_of(trial)).sum()
+    fn cost(&self) -> u64 {
+        let trials = self.comparison.trials.iter().map(|trial| self.cost_of(trial));
+        trials.chain(self.sturdier.as_ref().map(|it| it.events)).sum()
     }
 
     fn cost_of(&self, trial: &Trial) -> u64 {
@@ -202,10 +227,14 @@ impl<'a> Duel<'a> {
     }
 
     /// The variations that failed on the change alone, on the base alone, and on both. The plan itself
-    /// is left out, since it was chosen for failing on the change.
+    /// is left out, since it was chosen for failing on the change. So is a run that the edit has left
+    /// as it was, which says nothing of one that it has changed.
     fn counts(&self) -> [usize; 3] {
-        let all =
-            Vec::from_iter(self.comparison.trials[1..].iter().map(|it| sides(&self.failure, it)));
+        let changed =
+            self.comparison.trials[1..].iter().filter(|Trial { before, after, .. }| {
+                !before.iter().zip(after).any(|(head, base)| is_same_run(&head.run, &base.run))
+            });
+        let all = Vec::from_iter(changed.map(|it| sides(&self.failure, it)));
         [[true, false], [false, true], [true, true]]
             .map(|sort| all.iter().filter(|&&it| it == sort).count())
     }
@@ -227,13 +256,24 @@ fn sides(failure: &Failure, trial: &Trial) -> [bool; 2] {
     }
 }
 
-/// Whether each of one plan's two runs shows the failure.
-pub(super) fn shown_by(failure: &Failure, head: &Run, base: &Run) -> [bool; 2] {
-    let [on_head, on_base] = [head, base].map(|run| match failure.kind {
+pub(super) fn is_shown(failure: &Failure, run: &Run) -> bool {
+    match failure.kind {
         // A mismatch's symptom is a diagnosis, which can differ from run to run.
         FailureKind::Nondeterminism => run.failure.iter().any(|it| it.property == failure.property),
         _ => shows(failure, &run.failure),
-    });
+    }
+}
+
+/// Whether the sum of some independent differences is further above zero than luck would put it.
+pub(super) fn is_positive(differences: impl IntoIterator<Item = i64>) -> bool {
+    let (sum, squares) =
+        differences.into_iter().fold((0, 0), |(sum, squares), it| (sum + it, squares + it * it));
+    sum > 0 && sum * sum > VARIANCES_MIN * squares
+}
+
+/// Whether each of one plan's two runs shows the failure.
+pub(super) fn shown_by(failure: &Failure, head: &Run, base: &Run) -> [bool; 2] {
+    let [on_head, on_base] = [head, base].map(|run| is_shown(failure, run));
     [on_head, on_base || (on_head && is_same_run(head, base))]
 }
 

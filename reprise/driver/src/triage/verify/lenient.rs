@@ -3,7 +3,7 @@
 use super::origin::Change;
 use crate::runner::Run;
 use crate::triage::{Oracle, TriageError};
-use reprise_plan::{Action, Catalog, Plan, Target, Trigger};
+use reprise_plan::{Action, Catalog, Failure, Plan, Target, Trigger, Workload};
 use std::collections::BTreeMap;
 
 /// The base, made to accept plans that name what the change has added or renamed.
@@ -12,6 +12,7 @@ pub(super) struct Lenient<'a>(pub Change<'a>);
 /// A catalog's names of one sort.
 type Names = fn(&Catalog) -> Vec<&String>;
 
+const ASSERTIONS: Names = |it| it.assertions.iter().collect();
 const MESSAGES: Names = |it| it.message_kinds.iter().collect();
 const OPERATIONS: Names = |it| it.operations.iter().collect();
 const PROPERTIES: Names = |it| it.properties.iter().map(|it| &it.0).collect();
@@ -63,6 +64,19 @@ impl Lenient<'_> {
         plan.report.ignore.retain(|it| !is_removed(&it.property));
         plan.report.ignore.iter_mut().for_each(|it| _ = self.adapt(&mut it.property, PROPERTIES));
         Ok(plan)
+    }
+
+    /// Whether it lacks the check that reports a failure, or an operation or a `buggify!` site of its plan.
+    pub fn cannot_show(&self, plan: &Plan, failure: &Failure) -> bool {
+        let lacks = |name: &String, sort: Names| {
+            sort(self.0.head.catalog()).contains(&name) && !self.adapt(&mut name.clone(), sort)
+        };
+        let Workload { mix, skip_operations, .. } = &plan.workload;
+        let mut used = mix.keys().filter(|&it| mix[it] > 0 && !skip_operations.contains(it));
+        [PROPERTIES, ASSERTIONS].into_iter().any(|sort| lacks(&failure.property, sort))
+            || used.any(|it| lacks(it, OPERATIONS))
+            || (plan.faults.iter())
+                .any(|it| matches!(&it.action, Action::Buggify { site, .. } if lacks(site, SITES)))
     }
 
     /// The base's run, with the change's name for the property that it broke.

@@ -10,13 +10,17 @@
 //! - `unreported` does the same for the failures that the plan leaves out.
 //! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
 
+mod blame;
 mod comparison;
 mod duel;
 mod extended;
 mod lenient;
 pub(super) mod origin;
+mod places;
 mod population;
 mod queue;
+mod search;
+mod twins;
 mod unreported;
 
 use crate::triage::{Difference, FailureType, Oracle, TriageError};

@@ -1,36 +1,22 @@
 //! Whether a change brought a bug, or its base had that already.
+//!
+//! The plan was found and shrunk on the change, so near it the change may well fail more often, whatever
+//! the edit did. A `duel` that finds both builds alike clears the change. One that does not is no proof:
+//! the bug may have moved to other `places`, and `blame` takes a search of the base too.
 
-use super::duel::{Duel, cost, repeats, shown_by};
+use super::duel::{Duel, repeats};
 use super::lenient::Lenient;
-use crate::runner::{Run, RunError};
-use crate::triage::difference::shows;
-use crate::triage::known_bug::has_symptom;
+use super::places::Elsewhere;
+use crate::runner::RunError;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
-use crate::triage::shrink::{is_runaway, shrink_roughly};
-use crate::triage::vary::{KeyedRng, call_counts, recount_calls, renumber};
-use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Variations, analyse};
-use reprise_plan::{Catalog, Failure, FailureKind, NodeId, Plan};
+use crate::triage::{Oracle, ShrunkFailure, TriageError};
+use reprise_plan::{Failure, FailureKind, Plan};
 use serde::{Deserialize, Serialize};
-use std::cmp::Reverse;
 use std::fmt;
 
-const ROUND: usize = 32;
-/// The most failures that are varied in a search for a new bug among an old one's.
-const SUSPECTS_MAX: usize = 32;
-/// The most that are judged one by one, because the base refuses their plans or they do not repeat.
-const SINGLES_MAX: usize = 8;
-/// The most cases of nondeterminism that are run on the base. Each takes many runs to diagnose.
-const MISMATCHES_MAX: usize = 64;
 /// How often the base's runs are let past the violations that have ended them.
 const OBSTACLES_MAX: usize = 3;
-/// How many plans are tried with their nodes shuffled, and how many of those are varied.
-const SHUFFLES: u64 = 128;
-const MIRRORS_MAX: usize = 4;
-/// The events of each stage in that search, which take about ten core-seconds.
-const STAGE_EVENTS: u64 = 15_000_000;
-/// A change has left the schedule alone if the base repeats so many failures for each that it passes.
-const REPEATS_PER_SUSPECT: usize = 8;
 
 /// Where a bug came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +28,16 @@ pub enum BugOrigin {
     Inherited,
     /// The runs do not tell.
     Undecided,
+}
+
+/// Why a change that fails more often than its base is not blamed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// The base fails so too, less often or under other plans.
+    BaseFailsToo,
+    /// The base lacks the check, or an operation or a `buggify!` site of the plan.
+    BaseCannotShow,
 }
 
 /// A bug's origin, with the evidence.
@@ -58,6 +54,9 @@ pub struct Attribution {
     /// Those in which another failure of the base may hide this one, if they leave it undecided.
     #[serde(default)]
     pub hidden_on_base: usize,
+    /// Why it is undecided, if the variations speak against the change.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<Doubt>,
 }
 
 /// A build, and the one from before its change.
@@ -78,18 +77,12 @@ impl Change<'_> {
             FailureKind::Nondeterminism => Change { base: &checking[0], head: &checking[1] },
             _ => Change { base: &base, ..*self },
         };
-        let mut attribution = Attribution::without_variations(BugOrigin::Undecided);
-        // A shrunk plan is the surest to show no other bug, but may be too fragile to vary.
-        for plan in [&known.plan].into_iter().chain(known.variations.sturdy_plan()) {
-            match change.duel(plan.clone(), &known.failure) {
-                Err(TriageError::Run(RunError::Invalid(_))) => {}
-                result => attribution = result?,
+        match change.judge(known, base.cannot_show(&known.plan, &known.failure)) {
+            Err(TriageError::Run(RunError::Invalid(_))) => {
+                Ok(Attribution::without_variations(BugOrigin::Undecided))
             }
-            if attribution.origin != BugOrigin::Undecided {
-                break;
-            }
+            result => result,
         }
-        Ok(attribution)
     }
 
     /// Whether a plan fails so on both builds, at the very same point.
@@ -102,242 +95,55 @@ impl Change<'_> {
         })
     }
 
+    fn judge(&self, known: &ShrunkFailure, is_blind: bool) -> Result<Attribution, TriageError> {
+        let (duel, attribution) = self.duel(known)?;
+        if attribution.origin == BugOrigin::Inherited {
+            return Ok(attribution);
+        }
+        let doubt = match self.look_elsewhere(&duel)? {
+            Elsewhere::Moved => return Ok(Attribution::without_variations(BugOrigin::Inherited)),
+            _ if attribution.origin == BugOrigin::Undecided => None,
+            Elsewhere::Unclear => Some(Doubt::BaseFailsToo),
+            Elsewhere::Nothing => self.doubt(&duel)?.or(is_blind.then_some(Doubt::BaseCannotShow)),
+        };
+        let origin = if doubt.is_some() { BugOrigin::Undecided } else { attribution.origin };
+        Ok(Attribution { origin, doubt, ..attribution })
+    }
+
     /// A change that fixes one bug lets runs go on to the next, so the base's runs must too.
-    fn duel(&self, mut plan: Plan, failure: &Failure) -> Result<Attribution, TriageError> {
-        let mut duel = Duel::start(self, &plan, failure)?;
-        let mut attribution = duel.finish()?;
+    fn duel(&self, known: &ShrunkFailure) -> Result<(Duel<'_>, Attribution), TriageError> {
+        // A plan with more faults may fail for another bug.
+        let sturdy = known.variations.sturdy_plan();
+        let sturdy = sturdy.filter(|it| it.faults.len() <= known.plan.faults.len());
+        let mut plans = Vec::from_iter([&known.plan].into_iter().chain(sturdy).cloned());
+        let mut duel = Duel::start(self, &plans[0], &known.failure)?;
+        let mut attribution = duel.finish(&plans[1..])?;
         for _ in 0..OBSTACLES_MAX {
             let obstacles = duel.obstacles();
             if attribution.origin == BugOrigin::Inherited || obstacles.is_empty() {
                 break;
             }
-            plan.report.ignore.extend(obstacles);
-            duel = Duel::start(self, &plan, failure)?;
-            let past = duel.finish()?;
+            plans.iter_mut().for_each(|it| it.report.ignore.extend(obstacles.clone()));
+            duel = Duel::start(self, &plans[0], &known.failure)?;
+            let past = duel.finish(&plans[1..])?;
             if past.origin == BugOrigin::Inherited || past.hidden_on_base > 0 {
                 attribution = past;
             }
         }
-        let has_bred = attribution.variations > ROUND;
-        let counts_calls = call_counts(&mut plan).next().is_some();
-        let clears = |edit| Duel::start(self, &plan, failure)?.clears_without_breeding(edit);
-        if attribution.origin != BugOrigin::Inherited
-            && (has_bred && clears(|_| ())?
-                || counts_calls && clears(recount_calls)?
-                || self.has_moved(&duel, failure)?)
-        {
-            return Ok(Attribution::without_variations(BugOrigin::Inherited));
-        }
-        Ok(attribution)
-    }
-
-    /// Whether the change only gave the nodes other places. Then the same faults on other nodes tell
-    /// as much against the base. If it added a bug to an old one, both builds would fail those.
-    fn has_moved(&self, duel: &Duel<'_>, failure: &Failure) -> Result<bool, TriageError> {
-        let shuffle = |(plan, number): (&Plan, u64)| {
-            let (mut rng, mut moved) = (KeyedRng::new(plan.luck, number), plan.clone());
-            let mut nodes = Vec::from_iter((0..self.head.catalog().nodes).map(NodeId));
-            nodes.sort_by_cached_key(|_| rng.roll());
-            moved.faults.iter_mut().for_each(|fault| renumber(fault, &nodes));
-            (moved != *plan).then_some(Plan { recorded: None, ..moved })
-        };
-        let plans = duel.against_the_change().cycle().zip(0..SHUFFLES).filter_map(shuffle);
-        let (mirror, mut events, mut duels) = (Change { base: self.head, head: self.base }, 0, 0);
-        for round in Vec::from_iter(plans).chunks(ROUND) {
-            for (plan, base) in round.iter().zip(run_all(self.base, round)?.runs) {
-                let Some(base) = base else { continue };
-                events += cost(&base);
-                if duels == MIRRORS_MAX || events > 4 * STAGE_EVENTS {
-                    return Ok(false);
-                }
-                if shows(failure, &base.failure) && !shows(failure, &self.head.run(plan)?.failure) {
-                    duels += 1;
-                    if Duel::start(&mirror, plan, failure)?.finish()?.origin
-                        == BugOrigin::Introduced
-                    {
-                        return Ok(true);
-                    }
-                }
-            }
-        }
-        Ok(false)
-    }
-
-    /// Looks for a new bug among `plans`, whose failures have been put down to an old one. The result
-    /// has the place of the plan that shows it. A failure that the base repeats is cleared.
-    pub fn find_new_bug(
-        &self,
-        failure_type: &FailureType,
-        plans: &[Plan],
-    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
-        if failure_type.kind == FailureKind::Nondeterminism {
-            return self.find_new_leak(failure_type, &plans[..plans.len().min(MISMATCHES_MAX)]);
-        }
-        let base = Lenient(*self);
-        let change = Change { base: &base, ..*self };
-        let Screened { suspects, refused, repeated } = change.screen(failure_type, plans)?;
-        if let Some(found) = self.judge_suspects(plans, suspects, repeated)? {
-            return Ok(Some(found));
-        }
-        // What the base refuses may be no part of the failure.
-        for index in refused.into_iter().take(SINGLES_MAX) {
-            let shrunk = analyse(self.head, &plans[index])?;
-            let attribution = self.attribute(&shrunk)?;
-            if attribution.origin != BugOrigin::Inherited {
-                return Ok(Some((index, shrunk, attribution)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Adds what a later hunt, which has no base, needs to tell a new bug from its older twin.
-    pub fn count_variations(&self, new: ShrunkFailure) -> Result<ShrunkFailure, TriageError> {
-        let (base, failure_type) = (Lenient(*self), FailureType::of(&new.failure));
-        let variations = new.variations.counted_on([&base, self.head], &failure_type)?;
-        Ok(ShrunkFailure { variations, ..new })
-    }
-
-    /// Nondeterminism shows only if a plan runs twice, and cannot be shrunk.
-    fn find_new_leak(
-        &self,
-        failure_type: &FailureType,
-        plans: &[Plan],
-    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
-        let base = Lenient(*self);
-        let checking = Change { base: &Checking(&base), head: &Checking(self.head) };
-        let suspects = checking.screen(failure_type, plans)?.suspects;
-        for (index, failure) in suspects.into_iter().take(SINGLES_MAX) {
-            let (plan, variations) = (plans[index].clone(), Variations::default());
-            let faults_before = plan.faults.len();
-            let whole = ShrunkFailure { plan, failure, variations, faults_before, minimal: false };
-            let attribution = self.attribute(&whole)?;
-            if attribution.origin == BugOrigin::Introduced {
-                return Ok(Some((index, whole, attribution)));
-            }
-        }
-        Ok(None)
-    }
-
-    /// Each suspect gets a few variations, and the half that speak most against the change go on,
-    /// until one is left.
-    fn judge_suspects(
-        &self,
-        plans: &[Plan],
-        suspects: Vec<(usize, Failure)>,
-        repeated: usize,
-    ) -> Result<Option<(usize, ShrunkFailure, Attribution)>, TriageError> {
-        let base = Lenient(*self);
-        let change = Change { base: &base, ..*self };
-        let is_schedule_kept = repeated >= REPEATS_PER_SUSPECT * suspects.len();
-        let (mut duels, mut events) = (Vec::new(), 0);
-        for (index, failure) in suspects.into_iter().take(SUSPECTS_MAX) {
-            // A whole plan's variations would mostly meet the old bug, through its other faults.
-            let (plan, work) = shrink_roughly(&OnlyAfter(change), &plans[index])?;
-            duels.push((index, Duel::start(&change, &plan, &failure)?));
-            events += work;
-            if events >= 4 * STAGE_EVENTS {
-                break;
-            }
-        }
-        let index = loop {
-            let count = duels.len();
-            for (_, duel) in &mut duels {
-                duel.advance(STAGE_EVENTS / count as u64)?;
-            }
-            duels.retain(|(_, duel)| duel.plain_origin() != Some(BugOrigin::Inherited));
-            duels.sort_by_cached_key(|(_, duel)| Reverse(duel.score()));
-            duels.truncate(count.div_ceil(2));
-            match duels[..] {
-                [] => return Ok(None),
-                [(index, _)] => break index,
-                _ => {}
-            }
-        };
-        let unshrunk = duels.remove(0).1.finish()?;
-        if unshrunk.origin == BugOrigin::Inherited && !is_schedule_kept {
-            return Ok(None);
-        }
-        // This plan was picked for its score, so the verdict rests on new runs.
-        let shrunk = analyse(&OnlyAfter(change), &plans[index])?;
-        let attribution = match self.attribute(&shrunk)? {
-            Attribution { origin: BugOrigin::Inherited, .. } => return Ok(None),
-            it if it.origin == BugOrigin::Introduced => it,
-            _ if unshrunk.origin == BugOrigin::Introduced => unshrunk,
-            // After a shift of schedule, the base passes most failures of its own bugs too.
-            it if !is_schedule_kept && it.failed <= it.failed_on_base + 3 => return Ok(None),
-            it => it,
-        };
-        Ok(Some((index, shrunk, attribution)))
-    }
-
-    /// Runs the plans on both builds.
-    fn screen(&self, failure_type: &FailureType, plans: &[Plan]) -> Result<Screened, TriageError> {
-        let mut refused = Vec::new();
-        let (mut suspects, mut lesser, mut repeated, mut events) = (Vec::new(), Vec::new(), 0, 0);
-        for (round, first) in plans.chunks(ROUND).zip((0..).step_by(ROUND)) {
-            let (head, base) = (run_all(self.head, round)?.runs, run_all(self.base, round)?.runs);
-            for (pair, index) in head.into_iter().zip(base).zip(first..) {
-                let (Some(head), base) = pair else { continue };
-                let Some(base) = base else {
-                    events += cost(&head);
-                    refused.extend(has_symptom(&head, failure_type).then_some(index));
-                    continue;
-                };
-                events += cost(&head) + cost(&base);
-                match head.failure.clone().filter(|_| has_symptom(&head, failure_type)) {
-                    Some(failure) if repeats(&failure, &head, &base) => repeated += 1,
-                    Some(it) if shown_by(&it, &head, &base)[1] => lesser.push((index, it)),
-                    failure => suspects.extend(failure.map(|it| (index, it))),
-                }
-            }
-            // Any other failure costs about as much here as it did to find.
-            let is_too_slow = is_runaway(failure_type) && events >= 4 * STAGE_EVENTS;
-            if is_too_slow || suspects.len() >= SUSPECTS_MAX {
-                break;
-            }
-        }
-        Ok(Screened { suspects: [suspects, lesser].concat(), refused, repeated })
-    }
-}
-
-/// What the base makes of some failures, which are given by their places in a list.
-struct Screened {
-    /// Those that it does not repeat. Those whose plans pass there come first.
-    suspects: Vec<(usize, Failure)>,
-    /// Those whose plans it cannot run.
-    refused: Vec<usize>,
-    /// How many it repeats.
-    repeated: usize,
-}
-
-/// The changed build, less the failures that the base repeats. Shrinking on it cannot slip from a new
-/// bug to an old one.
-struct OnlyAfter<'a>(Change<'a>);
-
-impl Oracle for OnlyAfter<'_> {
-    fn catalog(&self) -> &Catalog {
-        self.0.head.catalog()
-    }
-
-    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        let mut run = self.0.head.run(plan)?;
-        if let Some(failure) = &run.failure
-            && repeats(failure, &run, &self.0.base.run(plan)?)
-        {
-            run.failure = None;
-        }
-        Ok(run)
-    }
-
-    fn jobs(&self) -> usize {
-        self.0.head.jobs()
+        Ok((duel, attribution))
     }
 }
 
 impl Attribution {
     /// An origin that needed no variations, or for which none could be run.
     pub fn without_variations(origin: BugOrigin) -> Attribution {
-        Attribution { origin, variations: 0, failed: 0, failed_on_base: 0, hidden_on_base: 0 }
+        let [variations, failed, failed_on_base, hidden_on_base] = [0; 4];
+        Attribution { origin, variations, failed, failed_on_base, hidden_on_base, doubt: None }
+    }
+
+    /// Whether the change plainly fails more often than the base, be it to blame or not.
+    pub fn speaks_against_the_change(&self) -> bool {
+        self.origin == BugOrigin::Introduced || self.doubt.is_some()
     }
 }
 
@@ -354,7 +160,8 @@ impl fmt::Display for BugOrigin {
 /// The evidence, in a clause.
 impl fmt::Display for Attribution {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Attribution { origin, variations, failed, failed_on_base, hidden_on_base } = self;
+        let Attribution { origin, variations, failed, failed_on_base, hidden_on_base, doubt } =
+            self;
         match (variations, origin) {
             (0, BugOrigin::Inherited) => f.write_str("the base fails in the same way"),
             (0, _) => f.write_str("the base refuses its plan"),
@@ -366,7 +173,16 @@ impl fmt::Display for Attribution {
             ),
             _ => write!(
                 f,
-                "of {variations} variations, {failed} failed here and {failed_on_base} on the base"
+                "of {variations} variations, {failed} failed here and {failed_on_base} on the base{}",
+                match doubt {
+                    Some(Doubt::BaseFailsToo) =>
+                        ", but the base can fail so too; this is an old bug made likelier, or a new \
+                         one like it",
+                    Some(Doubt::BaseCannotShow) =>
+                        ", which lacks the check, an operation or a `buggify!` site, and so could \
+                         not show even an old bug",
+                    None => "",
+                }
             ),
         }
     }

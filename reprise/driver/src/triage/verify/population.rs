@@ -87,6 +87,26 @@ impl Population {
         }
     }
 
+    /// Variations will be derived from this plan as they are from the one in question.
+    pub fn add_root(&mut self, plan: Plan) {
+        self.roots.push(self.parents.len());
+        self.parents.push(Parent::new(plan, 1.0, self.parents[0].events));
+    }
+
+    /// The plans that have failed. Those whose variations fail most come first.
+    pub fn fittest(&self) -> impl Iterator<Item = &Plan> {
+        let mut failing = Vec::from_iter(self.failing.iter().map(|&it| &self.parents[it]));
+        failing.sort_by(|a, b| b.expected_yield().total_cmp(&a.expected_yield()));
+        failing.into_iter().map(|it| &it.plan)
+    }
+
+    /// The same as [`Population::next_round`], for variations that will have no children.
+    pub fn childless_round(&mut self, catalog: &Catalog, numbers: Range<usize>) -> Vec<Plan> {
+        let round = self.next_round(catalog, numbers);
+        self.pending.clear();
+        round
+    }
+
     /// The variations with these numbers. Their trials must be given to [`Population::learn`].
     pub fn next_round(&mut self, catalog: &Catalog, numbers: Range<usize>) -> Vec<Plan> {
         let mut round = Vec::new();

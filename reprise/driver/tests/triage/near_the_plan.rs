@@ -1,0 +1,186 @@
+//! A plan is found and shrunk on the change, which so fails more often near it whatever the edit did.
+//! That must not bring blame, and what makes up for it must not clear a new bug.
+
+use crate::origin::{edited, failures};
+use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
+use BugOrigin::{Inherited, Introduced, Undecided};
+use reprise_driver::runner::Run;
+use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError};
+use reprise_plan::{
+    Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Violation,
+};
+use std::ops::Range;
+use xxhash_rust::xxh3::xxh3_64;
+
+/// A toy that fails if a rule says so of a fault and a draw below 1,000. Each edit has other draws.
+struct Ruled {
+    toy: Toy,
+    catalog: Catalog,
+    rule: Box<Rule>,
+}
+
+type Rule = dyn Fn(&Fault, u64) -> bool + Sync;
+
+fn ruled(edit: u64, rule: impl Fn(&Fault, u64) -> bool + Sync + 'static) -> Ruled {
+    let toy = edited(edit, &[]);
+    Ruled { catalog: toy.catalog().clone(), toy, rule: Box::new(rule) }
+}
+
+impl Oracle for Ruled {
+    fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let draw = xxh3_64(format!("{} {}", plan.luck, self.toy.edit).as_bytes()) % 1_000;
+        let stale = || Violation::new("reads", "stale", "it is old").into();
+        let mut run = self.toy.run(plan)?;
+        run.trace_hash.0 = self.toy.edit;
+        run.failure = plan.faults.iter().any(|it| (self.rule)(it, draw)).then(stale);
+        Ok(run)
+    }
+}
+
+/// The origin of a failure that `fault` gives the change alone, in a search that begins at `seed`.
+fn origin([base, head]: [&Ruled; 2], fault: &Fault, seed: u64) -> BugOrigin {
+    let plans = (seed << 32..).map(|luck| Plan { faults: vec![fault.clone()], ..plan(luck, []) });
+    let failing = |plan: Plan| Some((head.run(&plan).unwrap().failure?, plan));
+    let (failure, plan) =
+        plans.filter(|it| base.run(it).unwrap().failure.is_none()).find_map(failing).unwrap();
+    let variations = Default::default();
+    let known = ShrunkFailure { plan, failure, variations, faults_before: 1, minimal: true };
+    Change { base, head }.attribute(&known).unwrap().origin
+}
+
+fn crash_for(millis: u64) -> Fault {
+    Fault { lasts: Span::millis(millis), ..fault(9, 2, Action::Crash) }
+}
+
+/// A toy that fails every other run in which a node is down for so many milliseconds.
+fn outages(edit: u64, millis: Range<u64>) -> Ruled {
+    ruled(edit, move |it, draw| draw < 500 && millis.contains(&(it.lasts.as_micros() / 1_000)))
+}
+
+#[test]
+fn an_edit_that_lets_a_shorter_outage_reach_an_old_bug_is_never_blamed() {
+    for edit in 0..10 {
+        // Shrinking ends at the very edge of what fails on the change.
+        let (head, fault) = (outages(edit, 1_000..u64::MAX), crash_for(1_000));
+        for edge in [1_001, 1_200, 2_000, 2_500] {
+            let base = outages(0, edge..u64::MAX);
+            assert_ne!(origin([&base, &head], &fault, edit), Introduced, "{edit} {edge}");
+        }
+        assert_eq!(origin([&outages(0, 0..0), &head], &fault, edit), Introduced);
+    }
+}
+
+#[test]
+fn a_rare_new_bug_is_not_cleared_by_the_runs_that_its_edit_leaves_alone() {
+    let base = ruled(0, |_, draw| draw < 800);
+    let head = ruled(0, |_, draw| draw < 805);
+    for seed in 0..20 {
+        assert_ne!(origin([&base, &head], &crash_for(1_000), seed), Inherited, "{seed}");
+    }
+}
+
+#[test]
+fn a_bug_that_is_made_eight_times_as_likely_does_not_pass_on_a_few_failures_of_the_base() {
+    let base = ruled(0, |_, draw| draw < 30);
+    for edit in 1..=100 {
+        let head = ruled(edit, |_, draw| draw < 240);
+        assert_ne!(origin([&base, &head], &crash_for(1_000), edit), Inherited, "{edit}");
+    }
+}
+
+#[test]
+fn an_edit_that_only_shifts_luck_passes_however_common_the_old_bug_is() {
+    for (edit, rate) in (1..=100).zip([20, 50, 200, 500, 900].into_iter().cycle()) {
+        let [base, head] = [0, edit].map(|edit| ruled(edit, move |_, draw| draw < rate));
+        assert_eq!(origin([&base, &head], &crash_for(1_000), edit), Inherited, "{edit} {rate}");
+    }
+}
+
+/// Its runs are those of a harmless edit that makes the old bug half as likely again.
+#[test]
+#[should_panic(expected = "it passes")]
+fn known_issue_a_twin_under_the_same_faults_is_noticed_after_a_shift_of_luck() {
+    let base = ruled(0, |_, draw| draw < 100);
+    let head = ruled(1, |_, draw| !(100..950).contains(&draw));
+    assert_ne!(origin([&base, &head], &crash_for(1_000), 0), Inherited, "it passes");
+}
+
+/// A toy that fails every other run in which a node crashes after one of these numbers of calls.
+fn windows(edit: u64, calls: &'static [u32]) -> Ruled {
+    ruled(edit, |it, draw| draw < 500 && it.crash_point.iter().any(|it| calls.contains(&it.skip)))
+}
+
+#[test]
+fn windows_of_calls_may_move_and_grow_but_one_more_is_no_pass() {
+    let cases: [(&[u32], &[u32], u32, BugOrigin); 8] = [
+        (&[3], &[4], 4, Inherited),
+        (&[1, 2], &[0, 1], 0, Inherited),
+        (&[3, 4, 5], &[3, 4, 5, 6, 7, 8], 8, Inherited),
+        (&[2, 3, 8, 9], &[2, 3, 4, 9, 10, 11], 11, Inherited),
+        (&[3], &[4, 9], 9, Undecided),
+        (&[3, 4, 5], &[5, 6, 7, 11, 12], 11, Undecided),
+        (&[3], &[3, 9], 9, Undecided),
+        (&[], &[9], 9, Introduced),
+    ];
+    for (before, after, calls, expected) in cases {
+        let fault = Fault { crash_point: Some(CrashPoint::after_calls(calls)), ..crash_for(1_000) };
+        for edit in 0..5 {
+            let found = origin([&windows(0, before), &windows(edit, after)], &fault, edit);
+            assert_eq!(found, expected, "{before:?} {after:?} {edit}");
+        }
+    }
+}
+
+#[test]
+fn moving_an_old_bug_to_another_node_does_not_clear_a_new_one_on_a_third() {
+    let on = |edit, nodes: &'static [u8]| {
+        let is_hit = |it: &Fault, node| it.target == Target::Nodes(vec![NodeId(node)]);
+        ruled(edit, move |it, draw| draw < 300 && nodes.iter().any(|&node| is_hit(it, node)))
+    };
+    for edit in 0..10 {
+        let origin = |nodes| origin([&on(0, &[0]), &on(edit, nodes)], &crash_for(1_000), edit);
+        assert_eq!([origin(&[2]), origin(&[1, 2])], [Inherited, Undecided], "{edit}");
+    }
+}
+
+#[test]
+fn a_failure_that_the_base_has_no_means_to_show_is_not_blamed() {
+    let site = r#"{"at": "9s", "lasts": "5s", "target": "all", "do": {"buggify": {"site": "skip", "per_million": 1000000}}}"#;
+    let additions: [fn(&mut Catalog); 4] = [
+        |it| it.properties.push(("reads".into(), String::new())),
+        |it| it.assertions.push("reads".into()),
+        |it| it.operations.push("set".into()),
+        |it| it.buggify_sites.push(SiteInfo { name: "skip".into(), location: String::new() }),
+    ];
+    let fault = serde_json::from_str(site).unwrap();
+    // The last base lacks nothing.
+    let found = [0, 1, 2, 3, 4].map(|lacked| {
+        let [mut base, mut head] = [false, true].map(|fails| ruled(0, move |_, _| fails));
+        for (toy, lacked) in [(&mut base, lacked), (&mut head, 4)] {
+            toy.catalog.operations.retain(|it| it != "set");
+            (0..4).filter(|&it| it != lacked).for_each(|it| additions[it](&mut toy.catalog));
+        }
+        origin([&base, &head], &fault, 0)
+    });
+    assert_eq!(found, [Undecided, Undecided, Undecided, Undecided, Introduced]);
+}
+
+#[test]
+fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
+    let base = Toy::with(&[Bug::OldLease]);
+    for edit in 1..=3 {
+        let head = edited(edit, &[Bug::OldLease, Bug::BadSnapshot]);
+        let old = failures(&head, Bug::OldLease, |it| plan(it, [])).take(1_000);
+        let plans =
+            Vec::from_iter(old.chain(failures(&head, Bug::BadSnapshot, wipe_then_crash).take(1)));
+        let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
+        let found =
+            |plans: &[Plan]| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
+        assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
+        assert!(found(&plans[..1_000]).unwrap().is_none());
+    }
+}
