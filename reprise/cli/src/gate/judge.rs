@@ -18,6 +18,10 @@ use reprise_farm::Loan;
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
+
+/// The CPU time for learning what an inherited bug looks like. Its failures are compared in any case.
+const STUDY_MAX: Duration = Duration::from_secs(30);
 
 /// A failure's round and seed, and its plan if a recheck has recorded that.
 type Excused = (CampaignId, Seed, Option<Plan>);
@@ -66,6 +70,8 @@ impl<'a> Judge<'a> {
         is_spent: bool,
     ) -> Result<Vec<IgnoredFinding>> {
         let (round, mut inherited) = (report.campaign.id, Vec::new());
+        // A round that does not stop at its first finding is the last.
+        let has_next_round = report.campaign.goal.first;
         let mut findings = self.findings_of(round)?;
         for (finding, _) in &mut findings {
             finding.attribution = self.judged.get(&finding.id).copied();
@@ -80,11 +86,12 @@ impl<'a> Judge<'a> {
                 self.judged.extend(finding.attribution.map(|it| (finding.id.clone(), it)));
                 continue;
             }
-            let attribution = self.compare(round, finding.id.to_string(), |change| {
-                let by_symptom =
-                    IgnoredFinding::by_symptom(finding.id.clone(), finding.failure_type.clone());
-                if is_spent && change.is_repeated(&finding.plan, &finding.failure)? {
-                    inherited.push(by_symptom);
+            let by_symptom =
+                IgnoredFinding::by_symptom(finding.id.clone(), finding.failure_type.clone());
+            let mut is_repeated = false;
+            let attribution = self.compare(round, finding.id.to_string(), None, |change| {
+                is_repeated = is_spent && change.is_repeated(&finding.plan, &finding.failure)?;
+                if is_repeated {
                     return Ok(Attribution::without_variations(BugOrigin::Inherited));
                 }
                 if !finding.shrunk
@@ -92,14 +99,17 @@ impl<'a> Judge<'a> {
                 {
                     *finding = self.replayed(finding.clone().shown_by(shrunk))?;
                 }
-                let attribution = change.attribute(&finding.example())?;
-                // A round that does not stop at its first finding is the last.
-                if attribution.origin == BugOrigin::Inherited && report.campaign.goal.first {
-                    let bug = KnownBug::learn(change.head, &finding.example())?;
-                    inherited.push(IgnoredFinding { bug, ..by_symptom });
-                }
-                Ok(attribution)
+                Ok(change.attribute(&finding.example())?)
             })?;
+            if is_repeated {
+                inherited.push(by_symptom);
+            } else if attribution.origin == BugOrigin::Inherited && has_next_round {
+                let bug =
+                    self.compare(round, finding.id.to_string(), Some(STUDY_MAX), |change| {
+                        Ok(KnownBug::learn_while_allowed(change.head, &finding.example())?)
+                    })?;
+                inherited.push(IgnoredFinding { bug, ..by_symptom });
+            }
             finding.attribution = Some(attribution);
             self.judged.insert(finding.id.clone(), attribution);
             announce(finding, attribution);
@@ -128,7 +138,7 @@ impl<'a> Judge<'a> {
                 let work = |change: Change<'_>| {
                     worth_of_ignored(self.state, wanted, id, (change, self.base.id()))
                 };
-                let origin = self.compare(round, id.to_string(), work)?;
+                let origin = self.compare(round, id.to_string(), None, work)?;
                 if origin == Worth::Accepted {
                     note(format_args!(
                         "{:>12} {id} is not the base's, but is ignored as asked",
@@ -207,7 +217,7 @@ impl<'a> Judge<'a> {
             }
             _ => Ok(None),
         };
-        let found = self.compare(last, format!("the failures of {first}"), search)?;
+        let found = self.compare(last, format!("the failures of {first}"), None, search)?;
         error.map_or(Ok(()), Err)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
@@ -285,10 +295,11 @@ impl<'a> Judge<'a> {
         &self,
         round: CampaignId,
         what: String,
+        cpu_max: Option<Duration>,
         work: impl FnOnce(Change<'_>) -> Result<T>,
     ) -> Result<T> {
         let (what, allowance) =
-            (format!("{what} with the base"), Allowance::new(None, interrupted()?));
+            (format!("{what} with the base"), Allowance::new(cpu_max, interrupted()?));
         let triage = Triage::begin("Comparing", what.clone(), self.jobs, allowance);
         let triage = triage.borrowing(self.loan.clone());
         let (base, head) = (triage.oracle(self.base)?, triage.oracle(self.head)?);

@@ -1,7 +1,12 @@
 //! `hunt --base` fails for what a change brought, and for nothing else.
 
 use crate::workdir::{Workdir, list, number, text};
+use reprise_campaign::Goal;
+use reprise_campaign::guided::{Searcher, Shared};
+use reprise_driver::runner::{BuildCache, Runner};
+use reprise_plan::Seed;
 use serde_json::Value;
+use std::sync::{Arc, Mutex};
 
 const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is *old* | <b>.";
 
@@ -172,4 +177,21 @@ fn a_fix_is_not_blamed_for_the_bug_that_a_crash_hid_on_the_base() {
     assert!(!reply.errors().contains("is introduced"), "it is blamed");
     assert!(reply.errors().contains("is undecided"), "{}", reply.errors());
     assert!(reply.errors().contains("declare it as a known bug"), "{}", reply.errors());
+}
+
+#[test]
+fn confirming_a_failure_uses_none_of_a_changes_budget() {
+    let workdir = Workdir::new();
+    workdir.plant("head", &[&OLD.replace("5000", "10000")]);
+    let build = BuildCache::new(workdir.path(".reprise")).import(&workdir.path("head")).unwrap();
+    let mut runner = Runner::new(&build);
+    for base in [None, Some(build.id().clone())] {
+        let goal = Goal { base, ..Goal::new("0..1".parse().unwrap()) };
+        let shared = Arc::new(Mutex::new(Shared::new(build.id(), 1)));
+        let mut searcher = Searcher::new(shared, runner.catalog().unwrap(), &goal, Seed(0));
+        let plan = runner.expand(Seed(0), None).unwrap();
+        let totals = searcher.finish(&mut runner, plan).unwrap().tally.totals;
+        assert_eq!(totals.seeds_failed, 1);
+        assert_eq!(totals.recheck_cpu == totals.cpu, goal.base.is_some());
+    }
 }

@@ -87,6 +87,19 @@ impl KnownBug {
         KnownBug { needs_every_probe: !self.probes.is_empty(), ..self }
     }
 
+    /// As [`KnownBug::learn`], but if the oracle is stopped, it goes by the finding's wording and faults.
+    pub fn learn_while_allowed(
+        oracle: &dyn Oracle,
+        known: &ShrunkFailure,
+    ) -> Result<KnownBug, TriageError> {
+        match KnownBug::learn(oracle, known) {
+            Err(TriageError::Stopped) => {
+                Ok(KnownBug::declared(&known.plan, Some(&known.failure), &[]))
+            }
+            learnt => learnt,
+        }
+    }
+
     /// Runs a finding's plan and variations, to learn what its bug looks like on the oracle's build.
     pub fn learn(oracle: &dyn Oracle, known: &ShrunkFailure) -> Result<KnownBug, TriageError> {
         let (failure_type, catalog) = (FailureType::of(&known.failure), oracle.catalog());

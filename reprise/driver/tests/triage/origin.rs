@@ -3,7 +3,7 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{
-    BugOrigin, Change, Doubt, FailureType, Oracle, ShrunkFailure, TriageError, analyse,
+    BugOrigin, Change, Doubt, FailureType, KnownBug, Oracle, ShrunkFailure, TriageError, analyse,
 };
 use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
@@ -398,4 +398,14 @@ fn every_failure_is_run_on_the_base_however_long_they_are() {
         |plans: &[Plan]| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
     assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
     assert!(found(&plans[..1_000]).unwrap().is_none());
+}
+
+#[test]
+fn an_inherited_bug_that_is_too_dear_to_study_is_still_told_by_its_wording_and_faults() {
+    let mut toy = Toy::with(&[Bug::OldLease, Bug::BadSnapshot]);
+    let plan = failures(&toy, Bug::BadSnapshot, wipe_then_crash).next().unwrap();
+    let known = analyse(&Toy::with(&[Bug::BadSnapshot]), &plan).unwrap();
+    toy.runs_left = 3.into();
+    let bug = KnownBug::learn_while_allowed(&toy, &known).unwrap().to_string();
+    assert!(bug.starts_with("its wording; a "), "{bug}");
 }

@@ -12,6 +12,8 @@ use reprise_plan::{NodeId, Plan};
 use std::cell::Cell;
 use std::ops::Range;
 
+/// A failure that a whole duel has shown less often would not show in a sweep.
+const DUEL_FAILURES_MIN: usize = 4;
 /// How many orders of the nodes are drawn.
 const SHUFFLES: u64 = 128;
 /// A count of calls is moved by up to its own size and this many, but no further than the next.
@@ -71,6 +73,9 @@ struct Sweep {
 
 impl Change<'_> {
     pub(super) fn look_elsewhere(&self, duel: &Duel<'_>) -> Result<Elsewhere, TriageError> {
+        if duel.failures()[HEAD].len() < DUEL_FAILURES_MIN {
+            return Ok(Elsewhere::Nothing);
+        }
         let of_nodes = Sweep::of_nodes(duel.plan(), self.head.catalog().nodes);
         let mut found = Elsewhere::Nothing;
         for mut sweep in Sweep::of_calls(duel.plan()).into_iter().chain([of_nodes]) {
