@@ -94,6 +94,12 @@ pub const RESERVED_KEYS: Range<&[u8]> = RESERVED_PREFIX..b"\xffchainkv;";
 /// A key with its new value, or `None` if it was deleted.
 pub type Change = (Bytes, Option<Bytes>);
 
+/// Takes a key, its value and a number of bytes, and says whether a walk goes on.
+pub type Visit<'a> = dyn FnMut(&[u8], Option<&[u8]>, u64) -> bool + 'a;
+
+/// Tables that take less than this are not worth any work that only frees space.
+pub const LITTLE_DATA_BYTES: u64 = 16 << 20;
+
 /// Names an immutable file. On any node and in any backup, the same name means the same bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileId {
@@ -246,6 +252,10 @@ pub trait View: Keys + Send + Sync {
 
     /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read most of the data.
     fn count(&self) -> Result<u64, StorageError>;
+
+    /// As [`Keys::scan`], but it also visits keys whose deletion is still on record. Each visit is told
+    /// how many bytes have been passed over so far, with those of replaced entries.
+    fn walk(&self, first: &[u8], visit: &mut Visit<'_>) -> Result<(), StorageError>;
 
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;

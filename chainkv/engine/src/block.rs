@@ -82,3 +82,8 @@ impl BlockBuilder {
         self.starts.drain(..).chain(last).for_each(|word| out.extend(word.to_le_bytes()));
     }
 }
+
+/// The length of its key and value.
+pub fn entry_bytes((key, value): Entry<'_>) -> u64 {
+    (key.len() + value.map_or(0, <[u8]>::len)) as u64
+}

@@ -1,7 +1,7 @@
 //! Reads runs in key order. Only the first seek uses the cache, which a long walk would flush.
 
 use crate::Result;
-use crate::block::{Block, Entry};
+use crate::block::{Block, Entry, entry_bytes};
 use crate::cache::Priority;
 use crate::files::Pointer;
 use crate::table::{Partition, Table};
@@ -103,14 +103,15 @@ impl<'a> Cursor<'a> {
 }
 
 /// Visits each key's newest entry in order, from `first` on, until `visit` answers false. The newest
-/// run comes first.
+/// run comes first. Each visit is told the length of all entries so far, older ones included.
 pub fn walk<'a>(
     runs: impl IntoIterator<Item = &'a [Arc<Table>]>,
     first: &[u8],
-    mut visit: impl FnMut(Entry<'_>) -> Result<bool>,
+    mut visit: impl FnMut(Entry<'_>, u64) -> Result<bool>,
 ) -> Result<()> {
     let cursors = runs.into_iter().map(|tables| Cursor::seek(tables, first));
     let (mut cursors, mut holders) = (cursors.collect::<Result<Vec<_>>>()?, Vec::new());
+    let mut walked = 0;
     loop {
         // There are few runs, and in most merges two, so a heap would cost more than it saved.
         let mut least: Option<Entry<'_>> = None;
@@ -126,7 +127,10 @@ pub fn walk<'a>(
                 Ordering::Greater => {}
             }
         }
-        if !least.map_or(Ok(false), &mut visit)? {
+        let Some(least) = least else { return Ok(()) };
+        walked += entry_bytes(least);
+        walked += holders[1..].iter().map(|&age| entry_bytes(cursors[age].entry())).sum::<u64>();
+        if !visit(least, walked)? {
             return Ok(());
         }
         holders.iter().try_for_each(|&age| cursors[age].advance())?;

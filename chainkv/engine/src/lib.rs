@@ -3,6 +3,7 @@
 //! ```text
 //! tree       Engine: commits checkpoints and merges
 //! merge      which tables to merge next, and the merging
+//! waste      finding space that small entries hide
 //! manifest   the one file that changes, which names all the others
 //! version    View: the runs of one checkpoint
 //! run        tables whose keys do not overlap
@@ -31,6 +32,7 @@ mod run;
 mod table;
 mod tree;
 mod version;
+mod waste;
 mod writer;
 
 pub use tree::open;

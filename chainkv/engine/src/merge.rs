@@ -9,9 +9,10 @@ use crate::cursor::walk;
 use crate::run::{Run, bytes_of};
 use crate::table::{BLOCK_BYTES, Table};
 use crate::version::Version;
+use crate::waste::Place;
 use crate::writer::Writer;
 use crate::{Result, manifest};
-use chainkv_core::engine::View;
+use chainkv_core::engine::{LITTLE_DATA_BYTES, View};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -34,11 +35,14 @@ pub struct Outcome {
     /// How many of the oldest fresh runs are now in the levels.
     pub fresh_merged: usize,
     pub levels: Vec<Arc<Run>>,
+    /// If it ended by finding little waste, how many fresh runs it had left.
+    pub surveyed: Option<usize>,
 }
 
 impl Version {
     pub fn needs_merge(&self) -> bool {
         self.most_urgent().is_some()
+            || (self.may_have_waste && self.file_bytes() >= LITTLE_DATA_BYTES)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -49,17 +53,30 @@ impl Version {
     pub fn merge(mut self) -> Result<Outcome> {
         let fresh = self.fresh.len();
         let mut budget = JOB_CHECKPOINTS * self.files.settings.checkpoint_bytes;
-        while let Some(source) = self.most_urgent().filter(|_| budget > 0) {
-            budget = budget.saturating_sub(match source {
-                Source::Fresh => self.merge_fresh()?,
-                Source::Level(level) => self.merge_level(level)?,
+        while budget > 0
+            && let Some(Place { run, table }) = self.next_to_merge()?
+        {
+            budget = budget.saturating_sub(match run.checked_sub(self.fresh.len()) {
+                None => self.merge_fresh()?,
+                Some(level) => self.merge_table(level, table)?,
             });
             self.levels.retain(|run| !run.tables.is_empty());
             // A step may replace what the one before it wrote.
             self.files.remove_unneeded()?;
         }
         self.levels.iter().try_for_each(|run| manifest::write_list(&self.files, run))?;
-        Ok(Outcome { fresh_merged: fresh - self.fresh.len(), levels: self.levels })
+        let surveyed = (budget > 0).then_some(self.fresh.len());
+        Ok(Outcome { fresh_merged: fresh - self.fresh.len(), levels: self.levels, surveyed })
+    }
+
+    fn next_to_merge(&self) -> Result<Option<Place>> {
+        Ok(match self.most_urgent() {
+            Some(Source::Fresh) => Some(Place { run: 0, table: 0 }),
+            Some(Source::Level(level)) => {
+                Some(Place { run: self.fresh.len() + level, table: self.cheapest_table(level) })
+            }
+            None => self.most_hiding()?,
+        })
     }
 
     fn ratio(&self) -> u64 {
@@ -83,7 +100,7 @@ impl Version {
         let mut worst = ((100 * self.fresh.len() / self.fresh_target()) as u64, Source::Fresh);
         if let Some((last, upper)) = self.levels.split_last() {
             // A deletion is small, but is likely to free as much as the usual entry takes.
-            let entry_bytes = last.bytes / (last.counts.values + last.counts.deletions);
+            let entry_bytes = last.entry_bytes();
             let mut target = last.bytes;
             for (level, run) in upper.iter().enumerate().rev() {
                 target = (target / self.ratio()).max(1);
@@ -115,16 +132,20 @@ impl Version {
         Ok(bytes)
     }
 
-    /// Merges into the next level the table that rewrites least of it for its own size. Returns the
-    /// bytes that it took in.
-    fn merge_level(&mut self, level: usize) -> Result<u64> {
-        let (run, next) = (self.levels[level].clone(), self.levels[level + 1].clone());
+    /// The table that rewrites least of the next level for its own size.
+    fn cheapest_table(&self, level: usize) -> usize {
+        let (run, next) = (&self.levels[level], &self.levels[level + 1]);
         let cost = |&index: &usize| {
             let table = &run.tables[index];
             let overlap = next.overlap(&table.info.first, &table.info.last);
             100 * bytes_of(&next.tables[overlap]) / table.bytes()
         };
-        let index = (0..run.tables.len()).min_by_key(cost).expect("no run is empty");
+        (0..run.tables.len()).min_by_key(cost).expect("no run is empty")
+    }
+
+    /// Merges a table into the next level. Returns the bytes that it took in.
+    fn merge_table(&mut self, level: usize, index: usize) -> Result<u64> {
+        let (run, next) = (self.levels[level].clone(), self.levels[level + 1].clone());
         let (upper, table_bytes) = (&run.tables[index..=index], self.table_bytes());
         let mut lower = rewritten(&next, upper, table_bytes);
 
@@ -159,7 +180,7 @@ impl Version {
         let bytes = bytes_of(upper) + bytes_of(&run.tables[lower.clone()]);
         let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
         let [mut merged, mut rest] = [share, u64::MAX].map(|it| Writer::new(&self.files, it));
-        walk(upper.chunks(1).chain([&run.tables[lower.clone()]]), &[], |(key, value)| {
+        walk(upper.chunks(1).chain([&run.tables[lower.clone()]]), &[], |(key, value), _| {
             if last_key.is_some_and(|last| key > last) {
                 rest.add((key, value))?;
             } else if value.is_some() || !is_last {

@@ -36,6 +36,11 @@ impl Run {
         Arc::new(Run { bytes: bytes_of(&tables), counts, tables, list: OnceLock::new() })
     }
 
+    /// What its usual entry takes.
+    pub fn entry_bytes(&self) -> u64 {
+        self.bytes / (self.counts.values + self.counts.deletions)
+    }
+
     /// A copy in which some tables have been replaced.
     pub fn replace(&self, old: Range<usize>, new: &[Arc<Table>]) -> Arc<Run> {
         Run::new([&self.tables[..old.start], new, &self.tables[old.end..]].concat())

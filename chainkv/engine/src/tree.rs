@@ -79,10 +79,12 @@ impl Engine for Tree {
         self.change(|tree| {
             let mut next = Version::clone(&tree.version);
             if let Some(merged) = merged {
-                let Outcome { fresh_merged, levels } = *merged.downcast().expect("a merge made it");
+                let Outcome { fresh_merged, levels, surveyed } =
+                    *merged.downcast().expect("a merge made it");
                 // Checkpoints may have added newer runs since the merge began.
                 next.fresh.truncate(next.fresh.len() - fresh_merged);
                 next.levels = levels;
+                next.may_have_waste = surveyed != Some(next.fresh.len());
             }
             if let Some((changes, summary)) = checkpoint {
                 let mut writer = Writer::new(&next.files, u64::MAX);
@@ -92,8 +94,9 @@ impl Engine for Tree {
                 let tables = writer.finish()?;
                 if !tables.is_empty() {
                     next.fresh.insert(0, Run::new(tables));
+                    next.may_have_waste = true;
                 }
-                (next.summary, next.count) = (Bytes::copy_from_slice(summary), Arc::default());
+                next.summary = Bytes::copy_from_slice(summary);
             }
             tree.save(next)
         })

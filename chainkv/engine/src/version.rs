@@ -6,9 +6,9 @@ use crate::filter::Fingerprint;
 use crate::run::Run;
 use crate::{Result, manifest};
 use bytes::Bytes;
-use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, StorageError, View};
+use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, StorageError, View, Visit};
 use reprise_host::DiskError;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 /// A copy shares the runs, so it costs the same at any size. No run is empty.
 #[derive(Clone)]
@@ -19,38 +19,23 @@ pub struct Version {
     /// What they are merged into, newest and smallest first.
     pub levels: Vec<Arc<Run>>,
     pub summary: Bytes,
-    /// Kept, so that a count that outlasted its client serves the retry.
-    pub count: Arc<OnceLock<u64>>,
+    /// Whether a checkpoint has come since a merge last found little waste.
+    pub may_have_waste: bool,
 }
 
 impl Version {
     pub fn empty(files: Arc<Files>) -> Version {
-        let (summary, count) = Default::default();
-        Version { files, fresh: Vec::new(), levels: Vec::new(), summary, count }
+        let (summary, may_have_waste) = Default::default();
+        Version { files, fresh: Vec::new(), levels: Vec::new(), summary, may_have_waste }
     }
 
     /// Newest first.
-    fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
         self.fresh.iter().chain(&self.levels)
     }
 
     fn tables(&self) -> impl Iterator<Item = FileInfo> {
         self.runs().flat_map(|run| &run.tables).map(|table| table.info.file)
-    }
-
-    /// The oldest run knows its count, so only the keys of the others are looked up.
-    fn count_afresh(&self) -> Result<u64> {
-        let mut newer = self.runs();
-        let Some(oldest) = newer.next_back() else { return Ok(0) };
-        let mut count = oldest.counts.values - oldest.counts.reserved;
-        walk(newer.map(|run| &run.tables[..]), &[], |(key, value)| {
-            if !RESERVED_KEYS.contains(&key) {
-                let old = oldest.get(key, Fingerprint::of(key), true)?.flatten();
-                count = count + u64::from(value.is_some()) - u64::from(old.is_some());
-            }
-            Ok(true)
-        })?;
-        Ok(count)
     }
 }
 
@@ -76,9 +61,24 @@ impl View for Version {
         self.runs().map(|run| run.bytes).sum()
     }
 
+    /// The oldest run knows its count, so only the keys of the others are looked up.
     fn count(&self) -> Result<u64> {
-        let count = self.count.get().map_or_else(|| self.count_afresh(), |&count| Ok(count))?;
-        Ok(*self.count.get_or_init(|| count))
+        let mut newer = self.runs();
+        let Some(oldest) = newer.next_back() else { return Ok(0) };
+        let mut count = oldest.counts.values - oldest.counts.reserved;
+        walk(newer.map(|run| &run.tables[..]), &[], |(key, value), _| {
+            if !RESERVED_KEYS.contains(&key) {
+                let old = oldest.get(key, Fingerprint::of(key), true)?.flatten();
+                count = count + u64::from(value.is_some()) - u64::from(old.is_some());
+            }
+            Ok(true)
+        })?;
+        Ok(count)
+    }
+
+    fn walk(&self, first: &[u8], visit: &mut Visit<'_>) -> Result<()> {
+        let runs = self.runs().map(|run| &run.tables[..]);
+        walk(runs, first, |(key, value), walked| Ok(visit(key, value, walked)))
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
@@ -104,7 +104,6 @@ impl Keys for Version {
     }
 
     fn scan(&self, first: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) -> Result<()> {
-        let runs = self.runs().map(|run| &run.tables[..]);
-        walk(runs, first, |(key, value)| Ok(value.is_none_or(|value| visit(key, value))))
+        self.walk(first, &mut |key, value, _| value.is_none_or(|value| visit(key, value)))
     }
 }

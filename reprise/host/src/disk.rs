@@ -77,8 +77,7 @@ pub trait Disk: Send + Sync {
     /// Makes every creation, renaming and removal so far durable.
     fn sync(&self) -> Result<(), DiskError>;
 
-    /// The room that is left, if the host can tell. It is for reports: a write may fail all the
-    /// same.
+    /// The room that is left, if the host can tell. A write may fail all the same.
     fn free_bytes(&self) -> Option<u64> {
         None
     }

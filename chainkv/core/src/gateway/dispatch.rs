@@ -122,7 +122,7 @@ impl Gateway {
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;
         let message = match path {
-            Path::Read(mode) => {
+            Path::Read(mode) | Path::Range(mode) => {
                 let read = ReadId { boot: self.me.boot, number: self.requests };
                 Message::Read { read, mode, commands }
             }

@@ -20,20 +20,26 @@ const MERGED_BYTES_MAX: usize = 256 << 10;
 pub(super) enum Path {
     Write,
     Read(ReadMode),
+    /// `SCAN` and `DBSIZE` may wait long at the tail, so they do not take the lanes of other reads.
+    Range(ReadMode),
 }
 
 impl Path {
-    pub(super) const ALL: [Path; 4] = [
+    pub(super) const ALL: [Path; 7] = [
         Path::Write,
         Path::Read(ReadMode::Auto),
         Path::Read(ReadMode::Lease),
         Path::Read(ReadMode::ClockFree),
+        Path::Range(ReadMode::Auto),
+        Path::Range(ReadMode::Lease),
+        Path::Range(ReadMode::ClockFree),
     ];
 
     pub(super) fn index(self) -> usize {
         match self {
             Path::Write => 0,
             Path::Read(mode) => 1 + mode as usize,
+            Path::Range(mode) => 4 + mode as usize,
         }
     }
 }

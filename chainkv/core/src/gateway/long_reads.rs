@@ -83,7 +83,7 @@ impl Gateway {
             match (done, path) {
                 (0, _) => untouched.push(rest),
                 (_, Path::Write) => lanes.queue.push_back(rest),
-                (_, Path::Read(_)) => lanes.long_reads.push_back(rest),
+                (_, Path::Read(_) | Path::Range(_)) => lanes.long_reads.push_back(rest),
             }
         }
         drop(commands);

@@ -8,6 +8,7 @@
 mod backlog;
 mod backup;
 mod catch_up;
+mod dear_reads;
 mod health;
 mod keep;
 mod lease;
@@ -34,6 +35,7 @@ use crate::message::is_node;
 use crate::storage::{Incoming, Store};
 use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
+use dear_reads::DearReads;
 use health::{Health, Sample, Verdict};
 use keep::Keep;
 use lineages::Lineages;
@@ -61,6 +63,7 @@ pub(crate) struct Protocol {
     /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
     renewed_at: Instant,
     reads: Reads,
+    dear_reads: DearReads,
     reconfiguration: Reconfiguration,
     catch_up: CatchUp,
     room: Room,
@@ -105,6 +108,7 @@ impl Protocol {
             membership: None,
             renewed_at: io.host.now(),
             reads: Reads::default(),
+            dear_reads: DearReads::default(),
             reconfiguration: Reconfiguration::default(),
             sender: Sender::default(),
             health: Health::new(me.node, settings),
@@ -212,9 +216,11 @@ impl Protocol {
         self.store.free_space.tick(io.host);
         self.sender.tick();
         self.store.tick_loans(io.host);
-        // Its jobs would keep a snapshot from being installed.
+        // Their jobs would keep a snapshot from being installed.
         if self.membership.is_some() {
             self.store.tick_scrub(io.host);
+            self.store.keep_count_up(io.host);
+            self.store.save_old_changes(io.host);
         }
         self.tick_room(io);
         self.tick_reconfiguration(io, now);
@@ -321,7 +327,9 @@ impl Protocol {
             JobOutput::SegmentCreated(Ok(file)) => store.log.segment_created(io.host, file),
             JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
             JobOutput::FilesRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
-            JobOutput::FreeSpace(bytes) => store.free_space.measured(bytes),
+            JobOutput::FreeSpace(bytes) => {
+                store.room_measured(io.host, bytes, self.sender.pinned())
+            }
             JobOutput::MarkedRestored(marked) => marked.map(|()| store.marked_restored())?,
             JobOutput::DiskProbed => {
                 let now = io.host.now();
@@ -332,6 +340,7 @@ impl Protocol {
             JobOutput::Checkpointed(result, engine) => {
                 let view = store.engine_returned(io.host, result, engine);
                 if let Some(view) = self.unless_damaged(io, view)?.flatten() {
+                    self.keep_lookups_current();
                     self.store.end_checkpoint(io.host, view, self.sender.pinned());
                 }
             }
@@ -354,19 +363,8 @@ impl Protocol {
                 self.unless_damaged(io, found)?;
             }
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
-            JobOutput::Scanned(to, id, result) => {
-                let read = self.unless_unanswerable(io, result)?;
-                match read {
-                    Some((_, Some(growth))) => self.store.checkpoint_counted(growth),
-                    Some((_, None)) => {}
-                    None => self.store.count_failed(),
-                }
-                self.scanned(io, to, id, read.map(|(answer, _)| answer))
-            }
-            JobOutput::GrowthCounted(growth) => {
-                let growth = self.unless_damaged(io, growth)?;
-                self.store.growth_counted(growth);
-            }
+            JobOutput::Scanned(id, page) => self.scanned(io, id, page)?,
+            JobOutput::PartCounted(part, keys) => self.part_counted(io, part, keys)?,
             JobOutput::LogRead(peer, answer) => {
                 let read = store.log_read(io.host, answer);
                 let answer = self.unless_damaged(io, read)?.flatten().unwrap_or_default();
@@ -442,6 +440,7 @@ impl Protocol {
         self.admit(io);
         self.forward(io);
         self.look_up_reads(io);
+        self.advance_dear_reads(io)?;
         self.store.flush(io.host);
         if self.store.log.is_syncing() && !self.health.syncs.is_running() {
             self.health.syncs.start(io.host.now());

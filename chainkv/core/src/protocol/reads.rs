@@ -3,15 +3,16 @@
 //! too, but only on a machine that is never frozen: no clock of its own would show such a pause.
 
 use super::Protocol;
+use super::dear_reads::Queues;
 use super::lease::ClockReading;
 use super::replication::{Membership, within};
 use super::timeouts::TICK;
-use crate::command::{self, KEYS_MAX, LONG_BYTES};
+use crate::command::KEYS_MAX;
 use crate::engine::StorageError;
 use crate::io::{Io, info};
-use crate::job::{self, JobOutput};
-use crate::storage::Found;
-use crate::{CheckEvent, Command, Epoch, Message, ReadId, ReadMode, Refusal, Reply};
+use crate::job::JobOutput;
+use crate::storage::{Found, SavedSince};
+use crate::{CheckEvent, Epoch, Message, ReadId, ReadMode, Refusal};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 
@@ -19,15 +20,7 @@ use core::mem;
 use reprise_host::{Instant, NodeId, Span, WallTime, buggify, emit, sometimes};
 
 /// Beyond this many, waiting reads are dropped for their gateways to retry.
-const WAITING_MAX: usize = 1_024;
-
-/// The same goes for all reads once long answers have reached this size in one tick. Gateways pace
-/// themselves, but only after the first such answer.
-const LONG_BYTES_MAX: usize = 64 << 20;
-
-/// Beyond this many pages of `SCAN`, or counts, being read at once, more are left to be retried.
-/// A count may take long, so it begins only while half of these places are free.
-const SCANS_MAX: usize = 8;
+pub(super) const WAITING_MAX: usize = 1_024;
 
 /// A lookup should take at most this fraction of `request_timeout_ms`. One that outlasted its
 /// client would be wasted, and so would every retry. So on a slow disk a long request is answered
@@ -41,10 +34,6 @@ const PAGES_MAX: usize = 2 * KEYS_MAX;
 
 /// The state of reads that is kept across chain changes, because lookups may still be running.
 pub(super) struct Reads {
-    /// The size of the long answers since the last tick.
-    long_bytes: usize,
-    /// The scans whose pages are being read.
-    scans: Vec<ReadId>,
     lookups: Vec<Lookup>,
     /// How many pages a lookup may read, going by how long the latest took. A key counts as one, and
     /// a long value as several.
@@ -53,7 +42,7 @@ pub(super) struct Reads {
 
 impl Default for Reads {
     fn default() -> Reads {
-        Reads { long_bytes: 0, scans: Vec::new(), lookups: Vec::new(), lookup_pages: FIRST_PAGES }
+        Reads { lookups: Vec::new(), lookup_pages: FIRST_PAGES }
     }
 }
 
@@ -62,14 +51,16 @@ struct Lookup {
     /// The most pages that it may read, halved at each tick at which it was overdue.
     pages: usize,
     began: Instant,
+    since: SavedSince,
 }
 
+#[derive(Clone)]
 pub(super) struct Read {
-    from: NodeId,
-    id: ReadId,
-    commands: Vec<u8>,
+    pub(super) from: NodeId,
+    pub(super) id: ReadId,
+    pub(super) commands: Vec<u8>,
     /// Whether its last commands were cut off, for its gateway to send again.
-    is_cut: bool,
+    pub(super) is_cut: bool,
     /// Whether it waits for a round that must grant the lease too.
     needs_lease: bool,
 }
@@ -112,6 +103,7 @@ pub(super) struct WaitingReads {
     cold: VecDeque<ColdRead>,
     /// Those that came before the chain's first round had ended, and could not be served yet.
     for_first_round: Vec<(Read, ReadMode)>,
+    pub(super) dear: Queues,
     /// Ticks since the chain's START was applied.
     ticks: u64,
 }
@@ -191,9 +183,17 @@ impl Protocol {
             commands.truncate(listed);
             let id = cold.read.id;
             let pages = self.reads.lookup_pages;
-            self.reads.lookups.push(Lookup { cold, pages, began: io.host.now() });
+            let since = self.store.nothing_saved_yet();
+            self.reads.lookups.push(Lookup { cold, pages, began: io.host.now(), since });
             self.store
                 .look_up(io.host, keys, pages, move |found| JobOutput::ReadLookedUp(id, found));
+        }
+    }
+
+    /// To be called just before a checkpoint ends.
+    pub(super) fn keep_lookups_current(&mut self) {
+        for Lookup { cold, since, .. } in &mut self.reads.lookups {
+            self.store.note_saved(&cold.read.commands, since);
         }
     }
 
@@ -206,7 +206,8 @@ impl Protocol {
         let (allowed, pages) = (self.lookup_time(), found.pages);
         let Reads { lookups, lookup_pages, .. } = &mut self.reads;
         let place = lookups.iter().position(|it| it.cold.read.id == id).expect("it was started");
-        let Lookup { cold: ColdRead { read, then, .. }, began, .. } = lookups.swap_remove(place);
+        let Lookup { cold: ColdRead { read, then, .. }, began, since, .. } =
+            lookups.swap_remove(place);
         let took = io.host.now().since(began);
         let would_fit = (pages as u64 * allowed.as_micros() / took.as_micros().max(1)) as usize;
         if took > allowed {
@@ -214,10 +215,13 @@ impl Protocol {
         } else {
             *lookup_pages = would_fit.min(2 * pages).max(*lookup_pages).min(PAGES_MAX);
         }
-        let learned = self.store.learn(io.host, found);
+        let learned = self.store.learn(io.host, found.with(since));
         match self.unless_unanswerable(io, learned)? {
             Some(true) => self.go_on(io, read, then),
-            Some(false) => self.resume_read(io, read, then),
+            Some(false) => {
+                self.reads.lookup_pages = self.reads.lookup_pages.min(pages / 2);
+                self.resume_read(io, read, then)
+            }
             None => Ok(()),
         }
     }
@@ -263,9 +267,6 @@ impl Protocol {
             let tail = self.membership.as_mut().filter(|member| member.downstream.is_none());
             let is_kept = tail.is_some_and(|tail| tail.reads.add_for_first_round(read, mode));
             sometimes!(io.host, !is_kept, "read.sent_to_wrong_node");
-            return Ok(());
-        }
-        if self.reads.long_bytes >= LONG_BYTES_MAX {
             return Ok(());
         }
         emit!(io.host, CheckEvent::ReadArrived(read.id));
@@ -314,74 +315,30 @@ impl Protocol {
         verdict
     }
 
-    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, mut replies: Vec<u8>, proof: Proof) {
-        if read.is_cut && Reply::take_partial(&mut &replies[..]).is_none() {
-            replies =
-                command::partial(Command::decode_all(&read.commands).count() as u32, &replies);
-        }
-        if replies.len() >= LONG_BYTES {
-            self.reads.long_bytes += replies.len();
-        }
+    fn answer_read(&mut self, io: &mut Io<'_>, read: &Read, replies: Vec<u8>, proof: Proof) {
         let after_round = proof == Proof::Round;
         let leased = !after_round || read.needs_lease;
         emit!(io.host, CheckEvent::ReadServed { read: read.id, leased, after_round });
-        let (to, id, index) = (read.from, read.id, self.store.applied().index);
-        let answer = move |replies| Message::ReadDone { read: id, index, leased, replies };
-        let first = Command::decode_all(&read.commands).next();
-        let is_count = first == Some(Command::Count);
-        let scans_max = if is_count { SCANS_MAX / 2 } else { SCANS_MAX };
-        if !first.is_some_and(|first| first.is_scan()) {
-            io.send(to, answer(replies));
-        } else if self.reads.scans.len() < scans_max && !self.reads.scans.contains(&id) {
-            sometimes!(io.host, "read.scans");
-            if !is_count {
-                let scan = self.store.scan(&read.commands);
-                let read = move || Ok((answer(scan.read()?), None));
-                job::spawn(io.host, move |_| JobOutput::Scanned(to, id, read()));
-            } else if let Some(count) = self.store.count(io.host) {
-                let read = move || {
-                    let ((keys, to_keep), mut replies) = (count.read()?, Vec::new());
-                    crate::codec::encode(&Reply::Integer(keys), &mut replies);
-                    Ok((answer(replies), to_keep))
-                };
-                job::spawn(io.host, move |_| JobOutput::Scanned(to, id, read()));
-            } else {
-                return;
-            }
-            self.reads.scans.push(id);
-        }
-    }
-
-    /// The page shows the state at the instant when the read was served, so it may be sent however
-    /// late it is, and whatever has become of the chain.
-    pub(super) fn scanned(
-        &mut self,
-        io: &mut Io<'_>,
-        to: NodeId,
-        id: ReadId,
-        answer: Option<Message>,
-    ) {
-        self.reads.scans.retain(|&scan| scan != id);
-        answer.into_iter().for_each(|answer| io.send(to, answer));
+        self.serve(io, read, leased, replies);
     }
 
     /// Whether a client's read may be waiting long for the disk.
     pub(super) fn has_late_read(&self, now: Instant) -> bool {
         let long = self.health.slow_read().min(TICK);
-        !self.reads.scans.is_empty()
-            || self.reads.lookups.iter().any(|it| now.since(it.began) >= long)
+        self.dear_reads.has_job() || self.reads.lookups.iter().any(|it| now.since(it.began) >= long)
     }
 
     pub(super) fn tick_reads(&mut self, io: &mut Io<'_>) {
-        self.reads.long_bytes = 0;
         self.shrink_lookups(io);
         self.serving_tail().into_iter().for_each(|tail| tail.reads.ticks += 1);
+        // Reads that their gateways have given up would only delay the others.
+        let ticks_max =
+            Span::millis(self.settings.request_timeout_ms).as_micros() / TICK.as_micros();
+        let oldest = self.ticks.saturating_sub(ticks_max);
         if let Some(tail) = &mut self.membership {
-            // Reads that their gateways have given up would only delay the others.
-            let ticks_max =
-                Span::millis(self.settings.request_timeout_ms).as_micros() / TICK.as_micros();
-            tail.reads.cold.retain(|cold| self.ticks - cold.tick <= ticks_max);
+            tail.reads.cold.retain(|cold| cold.tick >= oldest);
         }
+        self.tick_dear_reads(oldest);
         self.renew_lease(io);
     }
 

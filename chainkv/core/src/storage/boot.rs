@@ -136,6 +136,7 @@ impl Store {
             lookups: Lookups::default(),
             counts: Counts::default(),
             long_replies: Vec::new(),
+            unsaved_age: Default::default(),
             free_space: FreeSpace::default(),
         })
     }

@@ -1,12 +1,13 @@
-//! `DBSIZE`: the checkpoint's number of keys, corrected for the changes since.
+//! `DBSIZE`: a checkpoint's number of keys, corrected for the changes since.
 //!
-//! To count a large checkpoint may take longer than a client waits, and longer than it stays the
-//! latest. So for a while after a count, a job finds how many keys each new checkpoint adds, and
-//! later counts go on from the first. A store that nobody counts does none of that.
+//! Either may take longer to find than a client waits. So the number is a running sum of *parts*, each
+//! of which a job finds once. The first counts a checkpoint, and each later one looks up the keys that
+//! have changed since the part before. The sum is kept up for a while after it was last asked for, so
+//! the next count has little left to do. A store that nobody counts does none of that.
 
 use super::Store;
+use super::changes::Changes;
 use super::key::Key;
-use super::table::Changes;
 use crate::engine::{RESERVED_KEYS, StorageError, View};
 use crate::job::{self, JobOutput};
 use alloc::collections::BTreeMap;
@@ -14,188 +15,146 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use reprise_host::Host;
 
-/// Fewer keys are quickly counted afresh.
-const MANY_KEYS: u64 = 1 << 16;
-/// That is, unless their values are long.
-const MANY_BYTES: u64 = 64 << 20;
-/// A count is kept up for this many checkpoints after it was last made or asked for.
+/// The sum is kept up for this many checkpoints after a count.
 const CHECKPOINTS_KEPT: u32 = 64;
-/// Each job holds a checkpoint's changes. If they fall this far behind, the count is given up.
-const JOBS_MAX: usize = 4;
+/// Each job holds a view and up to a checkpoint's keys. If they fall this far behind, the sum is given up.
+const JOBS_MAX: usize = 8;
+/// So many changed keys are worth a part, though no count is waiting.
+const PART_KEYS: usize = 1_024;
 
-/// The number of keys that were added between two log indexes. At index 0 there were none.
-#[derive(Clone, Copy)]
-pub(crate) struct Growth {
-    from: u64,
-    to: u64,
-    keys: i64,
-}
+/// Parts are numbered in the order in which they are summed.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct PartId(u64);
 
 #[derive(Default)]
 pub(super) struct Counts {
-    /// By `to`, and with nothing while a job is finding it.
-    growths: BTreeMap<u64, Option<Growth>>,
-    /// The index of the checkpoint whose keys are all being counted.
-    counting: Option<u64>,
+    /// The parts that are not in `sum` yet.
+    parts: BTreeMap<PartId, Part>,
+    last_part: PartId,
     jobs: usize,
+    /// Nothing after a part has failed, until the next checkpoint has been counted.
+    sum: Option<i64>,
+    /// The part with which the count that is under way ends.
+    awaited: Option<PartId>,
+    /// How far the parts cover the recent changes.
+    covered: Mark,
+    /// Zero unless the sum is being kept up.
     checkpoints_left: u32,
 }
 
-impl Counts {
-    fn at(&self, mut index: u64) -> Option<i64> {
-        let mut keys = 0;
-        while index > 0 {
-            let growth = (*self.growths.get(&index)?)?;
-            (index, keys) = (growth.from, keys + growth.keys);
-        }
-        Some(keys)
-    }
-
-    /// Keeps the count up for longer. Says whether this checkpoint can be counted now.
-    fn ask(&mut self, index: u64) -> bool {
-        let must_wait = self.at(index).is_none() && (self.counting.is_some() || self.jobs > 0);
-        // More jobs would not mend a count that was given up, and would hold a new one off.
-        if !must_wait || self.checkpoints_left > 0 {
-            self.checkpoints_left = CHECKPOINTS_KEPT;
-        }
-        !must_wait
-    }
-
-    fn give_up(&mut self) {
-        self.checkpoints_left = 0;
-        self.growths.clear();
-    }
-
-    /// Says whether a job is to find how many keys the checkpoint at `to` adds.
-    fn begin_growth(&mut self, to: u64) -> bool {
-        if self.growths.contains_key(&to) {
-            return false;
-        }
-        if self.counting.is_none() {
-            self.checkpoints_left = self.checkpoints_left.saturating_sub(1);
-        }
-        if self.checkpoints_left == 0 || self.jobs == JOBS_MAX {
-            self.give_up();
-            return false;
-        }
-        self.growths.insert(to, None);
-        self.jobs += 1;
-        true
-    }
+struct Part {
+    /// Whether the sum begins again with it.
+    is_first: bool,
+    has_ended: bool,
+    keys: Option<i64>,
 }
 
-/// A count that is waiting to be made.
-pub(crate) struct Count {
-    view: Arc<dyn View>,
-    /// The view's count, if it is known, and its index, if that count is to be kept.
-    saved: Option<i64>,
-    to_keep: Option<u64>,
-    frozen: Option<Arc<Changes>>,
-    recent: Vec<(Key, bool)>,
+/// An instant in the life of [`Changes`].
+#[derive(Clone, Copy, Default)]
+struct Mark {
+    changed: usize,
+    existing: i64,
+}
+
+/// What has become of the count that was under way.
+pub(crate) enum Counted {
+    NotYet,
+    Keys(i64),
+    Failed,
 }
 
 impl Store {
-    /// Captures the applied state, which holds a view. Gives nothing if it is better to ask again,
-    /// because jobs are already counting.
-    pub(crate) fn count(&mut self, host: &mut dyn Host) -> Option<Count> {
-        let index = self.checkpoint.index;
-        let (saved, mut to_keep) = (self.counts.at(index), None);
-        if self.table.view().keys_estimate() >= MANY_KEYS || self.state_bytes() >= MANY_BYTES {
-            if !self.counts.ask(index) {
-                return None;
-            } else if saved.is_none() {
-                to_keep = Some(index);
-                self.counts.counting = to_keep;
+    /// Begins to count the applied state, for [`Store::part_counted`] to answer. One count runs at a time.
+    pub(crate) fn begin_count(&mut self, host: &mut dyn Host) {
+        if self.counts.checkpoints_left == 0 {
+            self.begin_part(host, true, |view| Ok(view.count()? as i64));
+            if let (_, Some(frozen)) = self.table.unsaved() {
+                self.begin_part(host, false, growth(frozen, Mark::default(), None));
             }
-            self.count_growth(host);
+            self.counts.covered = Mark::default();
         }
-        let view = self.acquire_view();
+        self.counts.checkpoints_left = CHECKPOINTS_KEPT;
+        self.cover_recent_changes(host);
+        assert!(self.counts.awaited.replace(self.counts.last_part).is_none(), "one at a time");
+    }
+
+    /// To be called at each tick.
+    pub(crate) fn keep_count_up(&mut self, host: &mut dyn Host) {
+        let Counts { checkpoints_left, jobs, covered, .. } = self.counts;
+        let is_behind = || self.table.unsaved().0.len() - covered.changed >= PART_KEYS;
+        if checkpoints_left > 0 && jobs == 0 && is_behind() {
+            self.cover_recent_changes(host);
+        }
+    }
+
+    /// To be called just before a checkpoint takes the recent changes.
+    pub(super) fn count_for_checkpoint(&mut self, host: &mut dyn Host) {
+        let counts = &mut self.counts;
+        if counts.jobs >= JOBS_MAX {
+            counts.checkpoints_left = 0;
+        } else if counts.awaited.is_none() {
+            counts.checkpoints_left = counts.checkpoints_left.saturating_sub(1);
+        }
+        if counts.checkpoints_left > 0 {
+            self.cover_recent_changes(host);
+        }
+        self.counts.covered = Mark::default();
+    }
+
+    fn cover_recent_changes(&mut self, host: &mut dyn Host) {
         let (recent, frozen) = self.table.unsaved();
-        let recent = recent.iter().map(|(key, it)| (Key::new(key).into_owned(), it.is_some()));
-        Some(Count { view, saved, to_keep, frozen: frozen.cloned(), recent: recent.collect() })
+        let now = Mark { changed: recent.len(), existing: recent.existing() };
+        let since = core::mem::replace(&mut self.counts.covered, now);
+        self.begin_part(host, false, growth(recent, since, frozen.cloned()));
     }
 
-    /// Starts to find how many keys the checkpoint under way adds, if a count is being kept up.
-    pub(super) fn count_growth(&mut self, host: &mut dyn Host) {
-        let (from, to) = (self.checkpoint.index, self.next_checkpoint.index);
-        if !self.table.is_checkpointing() || !self.counts.begin_growth(to) {
-            return;
+    fn begin_part(&mut self, host: &mut dyn Host, is_first: bool, find: impl FindPart) {
+        let (view, counts) = (self.acquire_view(), &mut self.counts);
+        let id = PartId(counts.last_part.0 + 1);
+        (counts.last_part, counts.jobs) = (id, counts.jobs + 1);
+        counts.parts.insert(id, Part { is_first, has_ended: false, keys: None });
+        job::spawn(host, move |_| JobOutput::PartCounted(id, find(&*view)));
+    }
+
+    /// Takes what a part has found, which is nothing if it has met damage.
+    pub(crate) fn part_counted(&mut self, id: PartId, keys: Option<i64>) -> Counted {
+        let (counts, mut counted) = (&mut self.counts, Counted::NotYet);
+        let part = counts.parts.get_mut(&id).expect("it was begun");
+        (part.has_ended, part.keys, counts.jobs) = (true, keys, counts.jobs - 1);
+        if keys.is_none() {
+            counts.checkpoints_left = 0;
         }
-        let (changes, view) = (self.table.frozen().clone(), self.acquire_view());
-        job::spawn(host, move |_| {
-            let keys = growth(&*view, existence(&changes));
-            JobOutput::GrowthCounted(keys.map(|keys| Growth { from, to, keys }))
-        });
-    }
-
-    /// If the job has met damage, the next count begins afresh.
-    pub(crate) fn growth_counted(&mut self, growth: Option<Growth>) {
-        self.counts.jobs -= 1;
-        match growth {
-            Some(growth) => self.keep(growth),
-            None => self.counts.give_up(),
+        while let Some(next) = counts.parts.first_entry().filter(|next| next.get().has_ended) {
+            let (id, Part { is_first, keys, .. }) = next.remove_entry();
+            let before = if is_first { Some(0) } else { counts.sum };
+            counts.sum = before.zip(keys).map(|(before, keys)| before + keys);
+            if counts.awaited.take_if(|awaited| *awaited == id).is_some() {
+                counted = counts.sum.map_or(Counted::Failed, Counted::Keys);
+            }
         }
-    }
-
-    /// A read has met damage. If it was counting the checkpoint, later counts must not wait for it.
-    pub(crate) fn count_failed(&mut self) {
-        self.counts.counting = None;
-        self.counts.give_up();
-    }
-
-    pub(crate) fn checkpoint_counted(&mut self, growth: Growth) {
-        self.counts.counting = None;
-        self.keep(growth);
-    }
-
-    fn keep(&mut self, growth: Growth) {
-        let (counts, to) = (&mut self.counts, self.checkpoint.index);
-        counts.growths.insert(growth.to, Some(growth));
-        if let Some(keys) = counts.at(to) {
-            counts.growths = counts.growths.split_off(&to);
-            counts.growths.insert(to, Some(Growth { from: 0, to, keys }));
-        }
+        counted
     }
 }
 
-impl Count {
-    /// The number of keys, and what to pass to [`Store::checkpoint_counted`]. This reads the disk.
-    pub(crate) fn read(self) -> Result<(i64, Option<Growth>), StorageError> {
-        let keys = self.saved.map_or_else(|| self.view.count().map(|keys| keys as i64), Ok)?;
-        let frozen = self.frozen.iter().flat_map(|frozen| existence(frozen));
-        let changes = frozen.chain(self.recent.iter().map(|(key, exists)| (&**key, *exists)));
-        let kept = self.to_keep.map(|to| Growth { from: 0, to, keys });
-        Ok((keys + growth(&*self.view, changes)?, kept))
+/// The work of a part's job, which reads the disk.
+trait FindPart: FnOnce(&dyn View) -> Result<i64, StorageError> + Send + 'static {}
+
+impl<F: FnOnce(&dyn View) -> Result<i64, StorageError> + Send + 'static> FindPart for F {}
+
+/// Finds how many clients' keys `changes` have added since a mark. They lie over `frozen`, and that
+/// over the view.
+fn growth(changes: &Changes, since: Mark, frozen: Option<Arc<Changes>>) -> impl FindPart + use<> {
+    let (keys, gained) = (changes.keys().clone(), changes.existing() - since.existing);
+    move |view: &dyn View| {
+        let keys = keys.iter().skip(since.changed).map(|key| &**key);
+        let mut keys: Vec<_> = keys.filter(|key| !RESERVED_KEYS.contains(key)).collect();
+        keys.sort_unstable();
+        keys.into_iter().try_fold(gained, |gained, key| {
+            let existed = match frozen.as_ref().and_then(|frozen| frozen.get(&Key::new(key))) {
+                Some(value) => value.is_some(),
+                None => view.get(key)?.is_some(),
+            };
+            Ok(gained - i64::from(existed))
+        })
     }
-}
-
-fn existence(changes: &Changes) -> impl Iterator<Item = (&[u8], bool)> {
-    changes.iter().map(|(key, value)| (&**key, value.is_some()))
-}
-
-/// How many clients' keys these changes add to `view`. Of several to one key, the last counts.
-fn growth<'a>(
-    view: &dyn View,
-    changes: impl Iterator<Item = (&'a [u8], bool)>,
-) -> Result<i64, StorageError> {
-    let mut changes: Vec<_> = changes.filter(|(key, _)| !RESERVED_KEYS.contains(key)).collect();
-    changes.sort_by_key(|&(key, _)| key);
-    let latest = changes.chunk_by(|a, b| a.0 == b.0).filter_map(<[_]>::last);
-    latest.map(|&(key, exists)| Ok(i64::from(exists) - i64::from(view.get(key)?.is_some()))).sum()
-}
-
-#[test]
-fn a_count_that_was_given_up_begins_again_though_each_job_outlasts_a_checkpoint() {
-    let mut counts = Counts::default();
-    assert!(counts.ask(0));
-    let mut jobs = Vec::from_iter((1..=JOBS_MAX as u64 + 1).filter(|&to| counts.begin_growth(to)));
-    let begins_again = (JOBS_MAX as u64 + 1..100).any(|index| {
-        let to = jobs.remove(0);
-        counts.jobs -= 1;
-        counts.growths.insert(to, Some(Growth { from: to - 1, to, keys: 1 }));
-        let can_count = counts.ask(index);
-        jobs.extend(counts.begin_growth(index + 1).then_some(index + 1));
-        can_count
-    });
-    assert!(begins_again);
 }

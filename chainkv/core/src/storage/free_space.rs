@@ -1,4 +1,4 @@
-//! The room on the disk, for reports. Even asking for it can hang, so an IO task does that.
+//! The room on the disk. Even asking for it can hang, so an IO task does that.
 
 use crate::job::{self, JobOutput};
 use reprise_host::Host;

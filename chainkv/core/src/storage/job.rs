@@ -1,7 +1,7 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, FailedRead, Merged, StorageError};
-use crate::storage::{Found, Growth, Incoming, Loan, Log, PartialFile, ReadError, Scrubbed};
+use crate::storage::{Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed};
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -38,10 +38,10 @@ pub(crate) enum JobOutput {
     WritesLookedUp(Found),
     /// Keys for a read at the tail.
     ReadLookedUp(ReadId, Found),
-    /// A page of `SCAN` or the count of `DBSIZE`, for this gateway, and a count that is to be kept.
-    Scanned(NodeId, ReadId, Result<(Message, Option<Growth>), StorageError>),
-    /// How many keys a checkpoint adds.
-    GrowthCounted(Result<Growth, StorageError>),
+    /// The encoded reply to a `SCAN`.
+    Scanned(ReadId, Result<Vec<u8>, StorageError>),
+    /// What a part adds to the number of keys.
+    PartCounted(PartId, Result<i64, StorageError>),
     /// Part of the log, or of a snapshot, for a peer that is catching up.
     LogRead(NodeId, Result<Vec<Message>, ReadError>),
     ChunkRead(NodeId, Result<Message, StorageError>),
@@ -69,7 +69,7 @@ impl JobOutput {
             self,
             Self::ViewReleased(_)
                 | Self::Scanned(..)
-                | Self::GrowthCounted(_)
+                | Self::PartCounted(..)
                 | Self::ChunkRead(..)
                 | Self::LoanMade(..)
                 | Self::OlderLogRead(_)

@@ -1,7 +1,7 @@
 //! A key as the table holds it. Most are short, and those are compared as one number, with no
 //! allocation to follow and no call to make.
 
-use alloc::boxed::Box;
+use alloc::sync::Arc;
 use core::hash::{Hash, Hasher};
 use core::ops::Deref;
 use hashbrown::Equivalent;
@@ -9,13 +9,13 @@ use hashbrown::Equivalent;
 const SHORT_BYTES: usize = 15;
 
 /// A short key, then zeros, and its length in the last byte.
-#[derive(PartialEq, Eq)]
+#[derive(Clone, PartialEq, Eq)]
 #[repr(align(8))]
 pub(crate) struct Packed([u8; SHORT_BYTES + 1]);
 
 /// Owns a long key's bytes, unless it is only being looked up.
-#[derive(PartialEq, Eq)]
-pub(crate) enum Key<Long = Box<[u8]>> {
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) enum Key<Long = Arc<[u8]>> {
     Short(Packed),
     Long(Long),
 }

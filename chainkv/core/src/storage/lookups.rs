@@ -14,6 +14,7 @@ use crate::engine::{StorageError, View};
 use crate::job::{self, JobOutput};
 use crate::{Command, Entry, Position, codec};
 use alloc::vec::Vec;
+use bytes::Bytes;
 use reprise_host::{Host, buggify, sometimes};
 
 /// A lookup keeps this much of any value, in case another command wants it.
@@ -55,6 +56,23 @@ pub(crate) struct Found {
     values: Result<Values, StorageError>,
     /// About how many pages that took.
     pub(crate) pages: usize,
+}
+
+/// What checkpoints have saved of a read's keys while it was being looked up. Without that, a lookup that
+/// takes longer than a checkpoint would be out of date every time.
+pub(crate) struct SavedSince {
+    /// The last checkpoint that it covers.
+    to: Position,
+    values: Values,
+}
+
+impl Found {
+    pub(crate) fn with(mut self, since: SavedSince) -> Found {
+        if let Ok(found) = &mut self.values {
+            found.replace(since.values);
+        }
+        Found { of: since.to, ..self }
+    }
 }
 
 /// A key to look up.
@@ -125,6 +143,28 @@ impl Store {
             let values = find(&*view, keys, values, limit, (&mut pages, pages_max));
             output(Found { of, values, pages })
         });
+    }
+
+    pub(crate) fn nothing_saved_yet(&self) -> SavedSince {
+        SavedSince { to: self.checkpoint, values: self.table.no_values() }
+    }
+
+    /// Adds what the checkpoint that is about to end has saved for these commands. If that is more than
+    /// one answer could hold, `since` falls behind for good.
+    pub(crate) fn note_saved(&self, commands: &[u8], since: &mut SavedSince) {
+        let Some(saved) = self.table.unsaved().1.filter(|_| since.to == self.checkpoint) else {
+            return;
+        };
+        let mut overflows = |key: &[u8], _| {
+            let key = Key::new(key);
+            if let Some(value) = saved.get(&key) {
+                since.values.insert(key.into_owned(), value.map(Bytes::copy_from_slice), WHOLE);
+            }
+            since.values.weight > 2 * VALUES_BYTES_MAX
+        };
+        if !Command::decode_all(commands).any(|command| command.any_key_read(&mut overflows)) {
+            since.to = self.next_checkpoint;
+        }
     }
 
     /// Returns false if a checkpoint has ended meanwhile, so that the keys must be looked up again.

@@ -7,6 +7,7 @@ mod apply;
 mod backup;
 mod batch;
 mod boot;
+mod changes;
 mod checkpoints;
 mod count;
 mod damage;
@@ -44,13 +45,13 @@ pub use backup::{
 };
 pub(crate) use backup::{begin_backup, finish_backup, keep_only};
 pub use batch::Batch;
-pub(crate) use count::Growth;
+pub(crate) use count::{Counted, PartId};
 pub use directory::mark_damaged;
 pub(crate) use directory::{mark_superseded, remove_set_aside};
 pub use import::{Contents, import_checkpoint};
 pub(crate) use incoming::{Incoming, PartialFile};
 pub(crate) use log::Log;
-pub(crate) use lookups::Found;
+pub(crate) use lookups::{Found, SavedSince};
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Catalog, Loan};
 pub(crate) use scrub::Scrubbed;
@@ -71,6 +72,7 @@ use job::JobOutput;
 use lookups::Lookups;
 use outgoing::Loans;
 use reprise_host::{Host, buggify};
+use saving::UnsavedAge;
 use scrub::Scrub;
 use table::Table;
 use trial::Trial;
@@ -95,6 +97,7 @@ pub(crate) struct Store {
     next_checkpoint: Position,
     /// The weight of the entries applied since the latest checkpoint began.
     unsaved_bytes: u64,
+    unsaved_age: UnsavedAge,
     /// How many merges have ended with memory full, since the latest checkpoint began.
     merges_awaited: u64,
     /// One more is to be counted. That waits for the next entry, since room that a backlog is about to

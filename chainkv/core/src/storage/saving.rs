@@ -4,7 +4,7 @@ use super::Store;
 use super::segments::Segment;
 use super::summary::Owner;
 use crate::CheckEvent;
-use crate::engine::{Engine, Merged, StorageError, View};
+use crate::engine::{Engine, LITTLE_DATA_BYTES, Merged, StorageError, View};
 use crate::io::info;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
@@ -18,6 +18,19 @@ const DATA_PER_LOG_BYTE: u64 = 4;
 const LOG_USEFUL_MIN: u64 = 256 << 20;
 /// Twice what a node may log before it takes no more entries, when its checkpoint waits.
 const CHECKPOINTS_OF_LOG_ROOM: u64 = 8;
+/// Deletions free nothing until they are saved, and are too short to call for a checkpoint. So one begins
+/// when changes are this old, at a pause in the writes. All members then save the same entry.
+const UNSAVED_TICKS: u64 = 40;
+const PAUSE_TICKS: u64 = 12;
+/// Changes that are this old wait for no pause.
+const UNSAVED_TICKS_MAX: u64 = 14_400;
+
+#[derive(Default)]
+pub(super) struct UnsavedAge {
+    ticks: u64,
+    /// The index that was applied at the last tick, and for how many ticks it had been.
+    applied: (u64, u64),
+}
 
 impl Store {
     /// A number that changes with each step of checkpointing and merging, while one is under way.
@@ -35,13 +48,13 @@ impl Store {
         if self.table.is_checkpointing() || self.unsaved_bytes == 0 {
             return;
         }
+        self.count_for_checkpoint(host);
         let settings = &self.config.settings;
         self.table.checkpoints.log_room =
             CHECKPOINTS_OF_LOG_ROOM * settings.checkpoint_bytes + settings.segment_bytes;
         self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
         self.next_checkpoint = self.summary.applied;
-        (self.unsaved_bytes, self.merges_awaited) = (0, 0);
-        self.count_growth(host);
+        (self.unsaved_bytes, self.merges_awaited, self.unsaved_age.ticks) = (0, 0, 0);
     }
 
     /// Gives the engine's new view, unless its job lacked room.
@@ -64,6 +77,17 @@ impl Store {
 
     pub(crate) fn tick_checkpoints(&mut self) {
         self.table.checkpoints.tick();
+    }
+
+    /// To be called at each tick of a member.
+    pub(crate) fn save_old_changes(&mut self, host: &mut dyn Host) {
+        let (index, age) = (self.applied().index, &mut self.unsaved_age);
+        age.ticks += u64::from(self.table.changed_keys() > 0);
+        age.applied = (index, if age.applied.0 == index { age.applied.1 + 1 } else { 0 });
+        let due = if age.applied.1 >= PAUSE_TICKS { UNSAVED_TICKS } else { UNSAVED_TICKS_MAX };
+        if age.ticks >= due && self.state_bytes() >= LITTLE_DATA_BYTES {
+            self.begin_checkpoint(host);
+        }
     }
 
     /// Whether a checkpoint is waiting for room on the disk.
@@ -90,14 +114,38 @@ impl Store {
         info!(host, "checkpointed up to #{saved}; the log begins after #{base}");
     }
 
+    /// One node's absence must not fill the disks of all the others.
+    fn room_for_log(&self) -> u64 {
+        self.free_space.bytes.unwrap_or(u64::MAX) / 2
+    }
+
+    fn useful_log(&self) -> u64 {
+        let useful = (self.state_bytes() / DATA_PER_LOG_BYTE).max(LOG_USEFUL_MIN);
+        useful.min(self.config.settings.log_retain_bytes)
+    }
+
+    /// A disk can fill between checkpoints, and the next may need the room that old log takes.
+    pub(crate) fn room_measured(
+        &mut self,
+        host: &mut dyn Host,
+        bytes: Option<u64>,
+        pinned: [Option<u64>; 2],
+    ) {
+        self.free_space.measured(bytes);
+        // While the state is being replaced, the checkpoint is not yet the disk's.
+        let is_saved = !self.log.awaits_snapshot && self.deleted.is_none();
+        let pin_bytes = pinned[0].map_or(0, |_| self.config.settings.log_pin_bytes);
+        if is_saved && self.room_for_log() < self.useful_log() + pin_bytes {
+            self.trim_log(host, pinned);
+        }
+    }
+
     /// If it can, it spares what follows `pinned`, which a peer that is being rebuilt needs, and above
     /// all what follows `copied`, which one is about to fetch from this node.
     pub(crate) fn trim_log(&mut self, host: &mut dyn Host, [pinned, copied]: [Option<u64>; 2]) {
         let settings = &self.config.settings;
-        // One node's absence must not fill the disks of all the others.
-        let room = self.free_space.bytes.unwrap_or(u64::MAX) / 2;
-        let useful = (self.state_bytes() / DATA_PER_LOG_BYTE).min(room).max(LOG_USEFUL_MIN);
-        let retain = settings.log_retain_bytes.min(useful);
+        let room = self.room_for_log();
+        let retain = self.useful_log().min(room);
         let retain = if buggify!(host, "log.retain_nothing") { 0 } else { retain };
         let saved = self.checkpoint.index;
         let mut trimmed = self.log.trim(pinned.map_or(saved, |it| it.min(saved)), retain);

@@ -5,7 +5,7 @@
 //! writes.
 
 use super::Store;
-use super::table::Changes;
+use super::changes::Changes;
 use crate::engine::{RESERVED_KEYS, StorageError, View};
 use crate::{Command, Reply, codec};
 use alloc::collections::BTreeMap;
@@ -15,8 +15,53 @@ use alloc::vec::Vec;
 /// A page ends early once its keys are this long together.
 const PAGE_BYTES: usize = 2 << 20;
 
-/// Keys in order, each with whether it exists. A deleted key hides an older entry.
-type Page = BTreeMap<Vec<u8>, bool>;
+/// So it does once it has passed over this much of the tables, whether live, replaced or deleted. It may
+/// then have no keys at all.
+const WALKED_BYTES_MAX: u64 = 4 << 20;
+
+/// The first keys of a range in order, each with whether it exists. A deleted key hides an older entry.
+#[derive(Default)]
+struct Page {
+    keys: Vec<(Vec<u8>, bool)>,
+    bytes: usize,
+    /// Whether the range may go on after them.
+    is_full: bool,
+}
+
+impl Page {
+    /// Says whether a page of `count` keys has room for another.
+    fn add(&mut self, key: &[u8], exists: bool, count: usize) -> bool {
+        self.keys.push((key.into(), exists));
+        self.bytes += key.len();
+        self.is_full |= self.keys.len() >= count || self.bytes >= PAGE_BYTES;
+        !self.is_full
+    }
+
+    fn of(changes: &Changes, from: &[u8], count: usize) -> Page {
+        let mut page = Page::default();
+        changes.walk(from, |key, exists| page.add(key, exists, count));
+        page
+    }
+
+    /// The last key that it covers, unless it covers all.
+    fn end(&self) -> Option<&[u8]> {
+        self.keys.last().filter(|_| self.is_full).map(|(key, _)| &key[..])
+    }
+
+    /// Lays pages over each other, the oldest first, for as far as all of them were read.
+    fn merge(layers: &[Page], count: usize) -> Page {
+        let end = layers.iter().filter_map(Page::end).min();
+        let all = layers.iter().flat_map(|layer| &layer.keys).map(|(key, it)| (&key[..], *it));
+        let mut page = Page::default();
+        for (key, exists) in BTreeMap::from_iter(all) {
+            page.is_full = Some(key) == end;
+            if !page.add(key, exists, count) {
+                break;
+            }
+        }
+        page
+    }
+}
 
 /// One page that is waiting to be read.
 pub(crate) struct Scan {
@@ -24,7 +69,7 @@ pub(crate) struct Scan {
     view: Arc<dyn View>,
     /// The changes that a checkpoint is writing, and the first of those made since.
     frozen: Option<Arc<Changes>>,
-    recent: Vec<(Vec<u8>, bool)>,
+    recent: Page,
 }
 
 impl Store {
@@ -33,8 +78,7 @@ impl Store {
         let (from, count, _) = decode(command);
         let view = self.acquire_view();
         let (recent, frozen) = self.table.unsaved();
-        let recent =
-            first_changes(recent, from, count).map(|(key, exists)| (key.into(), exists)).collect();
+        let recent = Page::of(recent, from, count);
         Scan { command: command.into(), view, frozen: frozen.cloned(), recent }
     }
 }
@@ -43,28 +87,15 @@ impl Scan {
     /// The encoded reply. This reads the disk.
     pub(crate) fn read(self) -> Result<Vec<u8>, StorageError> {
         let (from, count, pattern) = decode(&self.command);
-        let (mut saved, mut bytes) = (Vec::new(), 0);
-        self.view.scan(from, &mut |key, _| {
-            saved.push((key.to_vec(), true));
-            bytes += key.len();
-            saved.len() < count && bytes < PAGE_BYTES
+        let mut saved = Page::default();
+        self.view.walk(from, &mut |key, value, walked| {
+            saved.is_full = walked >= WALKED_BYTES_MAX;
+            saved.add(key, value.is_some(), count)
         })?;
-        // The view was read only so far, so later changes belong to a later page.
-        let count = if bytes < PAGE_BYTES { count } else { saved.len() };
-        let mut page = Page::from_iter(saved);
-        let frozen = self.frozen.iter().flat_map(|frozen| first_changes(frozen, from, count));
-        page.extend(frozen.map(|(key, exists)| (key.into(), exists)).chain(self.recent));
-
-        let mut bytes = 0;
-        let fits = |(key, _): &(&Vec<u8>, &bool)| {
-            let before = bytes;
-            bytes += key.len();
-            before < PAGE_BYTES
-        };
-        let taken: Vec<_> = page.iter().take(count).take_while(fits).collect();
-        let is_last = taken.len() == page.len() && taken.len() < count;
-        let next = taken.last().filter(|_| !is_last).map(|(key, _)| successor(key));
-        let visible = taken.iter().filter(|(key, exists)| **exists && !is_reserved(key));
+        let frozen = self.frozen.map(|frozen| Page::of(&frozen, from, count)).unwrap_or_default();
+        let page = Page::merge(&[saved, frozen, self.recent], count);
+        let next = page.end().map(successor);
+        let visible = page.keys.iter().filter(|(key, exists)| *exists && !is_reserved(key));
         let keys: Vec<_> =
             visible.map(|(key, _)| &key[..]).filter(|key| matches(pattern, key)).collect();
         let (cursor, length) = (Reply::Cursor(next.as_deref()), Reply::Array(keys.len() as u32));
@@ -83,20 +114,6 @@ fn decode(bytes: &[u8]) -> (&[u8], usize, &[u8]) {
         Some(Command::Scan { from, count, pattern }) => (from, count.max(1) as usize, pattern),
         _ => unreachable!("it is a scan"),
     }
-}
-
-/// The first `count` changed keys, starting at `from`, in no order.
-fn first_changes<'a>(
-    changes: &'a Changes,
-    from: &[u8],
-    count: usize,
-) -> impl Iterator<Item = (&'a [u8], bool)> + use<'a> {
-    let changes = changes.iter().map(|(key, value)| (&**key, value.is_some()));
-    let mut later: Vec<_> = changes.filter(|&(key, _)| key >= from).collect();
-    if later.len() > count {
-        later.select_nth_unstable(count);
-    }
-    later.into_iter().take(count)
 }
 
 fn is_reserved(key: &[u8]) -> bool {

@@ -1,20 +1,17 @@
 //! The keys: recent changes in memory, over the engine's last checkpoint.
 
+use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::key::Key;
 use super::values::Values;
 use crate::command::{Keyspace, transfer_ids};
 use crate::engine::{Change, Engine, StorageError, View};
-use alloc::borrow::ToOwned;
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use reprise_host::Host;
-
-/// Never iterated without sorting, so its order cannot leak into a run.
-pub(super) type Changes = hashbrown::HashMap<Key, Option<Vec<u8>>, FixedState>;
 
 pub(super) struct Table {
     recent: Changes,
@@ -33,7 +30,7 @@ pub(super) struct Table {
 impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
     pub(super) fn new(engine: Box<dyn Engine>, hash_key: u64) -> Table {
-        let recent = Changes::with_hasher(FixedState::with_seed(hash_key));
+        let recent = Changes::new(0, FixedState::with_seed(hash_key));
         let [found, held] = [(); 2].map(|()| Values::new(FixedState::with_seed(hash_key)));
         let (view, checkpoints) = (engine.view(), Checkpoints::new(engine));
         Table { recent, recent_bytes: 0, frozen: None, found, held, view, checkpoints }
@@ -49,20 +46,23 @@ impl Table {
 
     /// Whether a key can be read without the engine, for as long as the view stays.
     pub(super) fn has_changed(&self, key: &[u8]) -> bool {
-        let key = &Key::new(key);
-        self.recent.contains_key(key) || self.frozen.as_ref().is_some_and(|it| it.contains_key(key))
+        self.changed(&Key::new(key)).is_some()
+    }
+
+    #[inline]
+    fn changed(&self, key: &Key<&[u8]>) -> Option<Option<&[u8]>> {
+        self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key))
     }
 
     /// A key's value, if its first `bytes` bytes can be read without the engine now.
     pub(super) fn in_memory(&self, key: &[u8], bytes: usize) -> Option<Option<&[u8]>> {
         let key = &Key::new(key);
-        let changed = self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key));
         let found = || self.found.get(key, bytes).or_else(|| self.held.get(key, bytes));
-        changed.map(Option::as_deref).or_else(found)
+        self.changed(key).or_else(found)
     }
 
     pub(super) fn no_values(&self) -> Values {
-        Values::new(self.recent.hasher().clone())
+        Values::new(self.recent.hasher())
     }
 
     /// Keeps values from the present view. Earlier ones stay too, unless all weigh over `limit`.
@@ -88,11 +88,6 @@ impl Table {
         }
     }
 
-    /// What the checkpoint that is under way is writing.
-    pub(super) fn frozen(&self) -> &Arc<Changes> {
-        self.frozen.as_ref().expect("a checkpoint is under way")
-    }
-
     /// The changes since the latest checkpoint began, and those that it is still writing.
     pub(super) fn unsaved(&self) -> (&Changes, Option<&Arc<Changes>>) {
         (&self.recent, self.frozen.as_ref())
@@ -110,8 +105,7 @@ impl Table {
 
     /// Freezes the recent changes, for a job to write.
     pub(super) fn begin_checkpoint(&mut self, host: &mut dyn Host, summary: Vec<u8>) {
-        let next =
-            Changes::with_capacity_and_hasher(self.recent.len(), self.recent.hasher().clone());
+        let next = Changes::new(self.recent.len(), self.recent.hasher());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
         let sort = move |view: Option<&dyn View>| {
@@ -135,10 +129,10 @@ impl Table {
 /// as many as the changes can add.
 fn with_expired_ids(changes: &Changes, view: &dyn View) -> Result<Vec<Change>, StorageError> {
     let mut all = sorted(changes);
-    let count = changes.get(&Key::new(transfer_ids::COUNT_KEY)).and_then(Option::as_deref);
+    let count = changes.get(&Key::new(transfer_ids::COUNT_KEY)).flatten();
     if let Some(count) = count.filter(|count| transfer_ids::has_expired_any(count)) {
         let swept = transfer_ids::sweep(view, count, 2 * changes.len())?;
-        all.extend(swept.into_iter().filter(|(key, _)| !changes.contains_key(&Key::new(key))));
+        all.extend(swept.into_iter().filter(|(key, _)| changes.get(&Key::new(key)).is_none()));
         all.sort_by(|a, b| a.0.cmp(&b.0));
     }
     Ok(all)
@@ -147,7 +141,7 @@ fn with_expired_ids(changes: &Changes, view: &dyn View) -> Result<Vec<Change>, S
 fn sorted(changes: &Changes) -> Vec<Change> {
     let shared = Bytes::copy_from_slice;
     let mut sorted: Vec<Change> =
-        changes.iter().map(|(key, value)| (shared(key), value.as_deref().map(shared))).collect();
+        changes.iter().map(|(key, value)| (shared(key), value.map(shared))).collect();
     sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0));
     sorted
 }
@@ -167,18 +161,6 @@ impl Keyspace for Table {
     }
 
     fn put(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let key = Key::new(key);
-        let length = value.map_or(0, <[u8]>::len);
-        match (self.recent.get_mut(&key), value) {
-            // A hot key's buffer is used again.
-            (Some(Some(old)), Some(new)) => {
-                self.recent_bytes += length.saturating_sub(old.capacity()) as u64;
-                new.clone_into(old);
-            }
-            _ => {
-                self.recent_bytes += length as u64;
-                self.recent.insert(key.into_owned(), value.map(Vec::from));
-            }
-        }
+        self.recent_bytes += self.recent.put(key, value) as u64;
     }
 }

@@ -39,9 +39,20 @@ impl Values {
             whole => Value { front: whole, covers: usize::MAX },
         };
         let kept = value.front.as_ref().map_or(0, Bytes::len);
-        self.weight += KEY_WEIGHT + key.len() + kept;
-        self.map.insert(key, value);
+        self.put(key, value);
         kept
+    }
+
+    fn put(&mut self, key: Key, value: Value) {
+        let key_weight = KEY_WEIGHT + key.len();
+        let weight = |value: &Value| key_weight + value.front.as_ref().map_or(0, Bytes::len);
+        self.weight += weight(&value);
+        self.weight -= self.map.insert(key, value).as_ref().map_or(0, weight);
+    }
+
+    /// Takes values from a later checkpoint, in the place of its own for those keys.
+    pub(super) fn replace(&mut self, newer: Values) {
+        newer.map.into_iter().for_each(|(key, value)| self.put(key, value));
     }
 
     /// Adds values from the same checkpoint.

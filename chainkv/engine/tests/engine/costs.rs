@@ -113,3 +113,29 @@ fn checkpoints_are_told_to_wait_until_merging_has_caught_up() {
     engine.merge_all().unwrap();
     assert!(!engine.is_behind());
 }
+
+#[test]
+fn long_values_are_freed_though_what_replaces_them_is_short() {
+    for replacement in [None, Some(Bytes::from_static(b"x"))] {
+        let settings = Settings { checkpoint_bytes: 1 << 20, ..Settings::default() };
+        let device = Device::new();
+        let mut engine = open(device.clone(), settings).unwrap();
+        let mut save = |changes: Vec<Change>| {
+            engine.checkpoint(changes, b"").unwrap();
+            engine.merge_all().unwrap();
+            engine.view().release().unwrap();
+        };
+        save((0..200_000).map(record).collect());
+        for value in [Some(Bytes::from(vec![7; 64 << 10])), replacement] {
+            for part in 0..8 {
+                save(
+                    (0..50)
+                        .map(|it| (format!("long{part}-{it:02}").into(), value.clone()))
+                        .collect(),
+                );
+            }
+        }
+        let used = device.bytes_used() as u64;
+        assert!(used < 200_000 * RECORD_BYTES * 14 / 10, "{used} bytes");
+    }
+}

@@ -12,6 +12,7 @@ mod preconditions;
 mod retries;
 mod rot;
 mod scans;
+mod space;
 mod stopping;
 mod transfer_ids;
 mod unread_replies;

@@ -61,3 +61,71 @@ fn a_count_that_outlasts_its_client_and_its_checkpoint_serves_later_ones() {
     assert!(replies[0].starts_with("-UNAVAILABLE"), "the first count is too fast for this test");
     assert!(replies[6..].iter().all(|reply| reply.starts_with(':')), "{replies:?}");
 }
+
+#[test]
+fn many_counts_and_scans_wait_for_no_retry_and_hold_up_no_other_read() {
+    let mut lab = Lab::with_latencies(1, Span::micros(100), Span::millis(30));
+    lab.recover(&ALL);
+    lab.set(0, "only", "v");
+    let commands = ["SCAN 0", "DBSIZE"].into_iter().cycle().take(40).zip(ALL.into_iter().cycle());
+    let conns = Vec::from_iter(commands.map(|(command, machine)| lab.send(machine, command)));
+    lab.wait(Span::millis(3));
+    let gets = ALL.map(|machine| lab.send(machine, "EXISTS only"));
+    lab.wait(Span::millis(10));
+    assert!(gets.iter().all(|&conn| lab.reply(conn).as_deref() == Some(":1")));
+    lab.wait(Span::millis(450));
+    let replies = Vec::from_iter(conns.into_iter().map(|conn| lab.reply(conn)));
+    assert!(
+        replies.iter().all(|it| it.as_ref().is_some_and(|it| !it.starts_with('-'))),
+        "{replies:?}"
+    );
+}
+
+/// A chain whose keys, from 00000 on, are all on the disk and too many for the cache.
+fn with_cold_keys(keys: usize, then: Settings) -> Lab {
+    let mut lab = Lab::founded(1);
+    lab.settings = Settings { checkpoint_keys: 500, table_bytes: 2 << 10, ..Settings::default() };
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    set_all(&mut lab, keys, &"v".repeat(100));
+    lab.wait(Span::secs(3));
+    lab.settings = Settings { cache_bytes: 16 << 10, ..then };
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    lab.wait(Span::secs(3));
+    ALL.into_iter().for_each(|machine| lab.slow_reads(machine, Span::millis(3)));
+    lab
+}
+
+fn set_all(lab: &mut Lab, keys: usize, value: &str) {
+    for first in (0..keys).step_by(500) {
+        let pairs: String = (first..first + 500).map(|key| format!(" {key:05} {value}")).collect();
+        assert_eq!(lab.persist(0, &format!("MSET{pairs}")).as_deref(), Some("+OK"));
+    }
+}
+
+#[test]
+fn a_count_does_not_begin_again_with_all_the_unsaved_keys() {
+    let mut lab = with_cold_keys(4_000, Settings::default());
+    assert_eq!(lab.persist(0, "DBSIZE").as_deref(), Some(":4000"));
+    set_all(&mut lab, 4_000, "new");
+    lab.wait(Span::secs(30));
+    assert_eq!(lab.ask(0, "DBSIZE"), ":4000");
+}
+
+#[test]
+fn a_cold_read_that_outlasts_many_checkpoints_ends_and_has_what_they_saved() {
+    let mut lab =
+        with_cold_keys(1_000, Settings { checkpoint_bytes: 1 << 10, ..Settings::default() });
+    let keys: String = (0..1_000).step_by(10).map(|key| format!(" {key:05}")).collect();
+    let (conn, mut deleted) = (lab.send(1, &format!("EXISTS{keys}")), 0);
+    while lab.reply(conn).is_none() {
+        if deleted < 3 {
+            assert_eq!(lab.ask(0, &format!("DEL {:05}", 10 * deleted)), ":1");
+            deleted += 1;
+        }
+        lab.set(0, "hot", &"x".repeat(2_000));
+        lab.wait(Span::millis(40));
+    }
+    assert_eq!(lab.reply(conn).as_deref(), Some(":97"));
+}

@@ -95,7 +95,9 @@ impl Disk for Directory {
     }
 
     fn free_bytes(&self) -> Option<u64> {
-        rustix::fs::fstatvfs(&self.handle).ok().map(|it| it.f_bavail.saturating_mul(it.f_frsize))
+        // A file system with no size of its own, such as ramfs, reports no blocks at all.
+        let sizes = rustix::fs::fstatvfs(&self.handle).ok().filter(|it| it.f_blocks > 0)?;
+        Some(sizes.f_bavail.saturating_mul(sizes.f_frsize))
     }
 
     fn open(&self, name: &str) -> Result<Arc<dyn File>, DiskError> {
@@ -198,4 +200,9 @@ mod tests {
         names.iter().for_each(|&it| assert_eq!(fs::read_to_string(path.join(it)).unwrap(), it));
         assert_eq!(old.list().unwrap(), ["next", "state"]);
     }
+}
+
+#[test]
+fn a_file_system_that_reports_no_size_is_not_full() {
+    assert_eq!(Directory::lock(Path::new("/proc/self/fd")).unwrap().free_bytes(), None);
 }

@@ -250,7 +250,7 @@ impl Connection {
                 self.consumed += size;
                 continue;
             };
-            let reads = Path::Read(self.read_mode);
+            let ranges = Path::Range(self.read_mode);
             let has_id = self.transaction.as_ref().is_some_and(Transaction::has_id);
             let request = interpret(name, arguments, has_id);
             if let (Ok(Request::Local(local)), None) = (&request, &batch)
@@ -300,13 +300,13 @@ impl Connection {
                     match context.cursors.resume(cursor) {
                         Some(from) => {
                             let scan = Command::Scan { from: &from, count, pattern };
-                            batch.insert(self.begin_batch(io, settings, reads)).add(&scan);
+                            batch.insert(self.begin_batch(io, settings, ranges)).add(&scan);
                         }
                         None => writer.error(BadRequest::Cursor),
                     }
                 }
                 Ok(Request::Count) => {
-                    batch.insert(self.begin_batch(io, settings, reads)).add(&Command::Count);
+                    batch.insert(self.begin_batch(io, settings, ranges)).add(&Command::Count);
                 }
                 Ok(Request::Local(local)) => self.answer(io, context, local, &mut writer),
                 Err(error) => match &mut self.transaction {
