@@ -240,7 +240,11 @@ async fn unite(
                     && now.field("boot_id") != then.field("boot_id")
             });
             ensure!(!has_restarted, "{} restarted meanwhile", then.address);
-            is_kept_safe &= keep(console, then, kept).await.is_ok();
+            let answer = keep(console, then, kept).await;
+            is_kept_safe &= answer.is_ok();
+            if let Err(CallError::Refused(why)) = answer {
+                note(then, why);
+            }
         }
         for node in present.iter().filter(|_| is_kept_safe) {
             if let Err(CallError::Refused(why)) = keep(console, node, kept).await {
@@ -309,7 +313,7 @@ async fn await_chain(
 
 /// Whether a read through each of these nodes succeeds just now.
 pub async fn can_all_read(console: &impl Console, addresses: &[String]) -> bool {
-    console.call_each(addresses, "EXISTS any").await.iter().all(Result::is_ok)
+    crate::status::reads(console, addresses).await.all(|is_answered| is_answered)
 }
 
 #[cfg(test)]

@@ -43,8 +43,9 @@ pub fn table(addresses: &[String], statuses: &[Result<Status, CallError>]) -> St
     rows.iter().map(line).collect()
 }
 
-/// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving.
-pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
+/// What is wrong with the cluster, in sentences. `members` nodes are in a chain that is serving, and
+/// those that are `unheard` gave no status.
+pub fn findings(answered: &[&Status], members: usize, unheard: &[String]) -> Vec<String> {
     let mut lines = waits(answered, members > 0);
     if members == 0 && lines.is_empty() && !answered.is_empty() {
         lines.push(
@@ -53,6 +54,12 @@ pub fn findings(answered: &[&Status], members: usize) -> Vec<String> {
     } else if (1..NODES).contains(&members) {
         lines.push(format!(
             "Only {members} nodes are in the chain. Take no other down until all are."
+        ));
+    }
+    if !unheard.is_empty() {
+        lines.push(format!(
+            "The chain answers reads. Of its members, node {} was not asked, or did not answer.",
+            unheard.join(", ")
         ));
     }
     // Until the chain has changed or the absent nodes are back, no node can tell if that needs a person.
@@ -186,7 +193,7 @@ fn each_wait_is_named_once_with_its_remedy() {
             let fields = fields.map(|(name, value)| (name.into(), value.into())).into();
             Status { address: String::new(), fields }
         });
-        findings(&nodes.each_ref(), 0)
+        findings(&nodes.each_ref(), 0, &[])
     };
     for (wait, remedy) in [
         ("full_disk", "Make room"),
@@ -211,5 +218,7 @@ fn different_histories_are_shown_while_the_chain_is_changing() {
         address: String::new(),
         fields: [("lineage".into(), lineage.into()), ("wait".into(), "none".into())].into(),
     });
-    assert!(findings(&nodes.each_ref(), 0).iter().any(|it| it.contains("DIFFERENT HISTORIES")));
+    assert!(
+        findings(&nodes.each_ref(), 0, &[]).iter().any(|it| it.contains("DIFFERENT HISTORIES"))
+    );
 }

@@ -79,14 +79,34 @@ impl Survey {
         let mut processes = BTreeSet::new();
         let answered = statuses.iter().flatten().filter(|it| processes.insert(it.field("boot_id")));
         let answered: Vec<&Status> = answered.collect();
-        // A node takes a second or two to notice that its chain has broken.
-        let has_chain = answered.iter().any(|status| is_in_whole_chain(status, &answered));
-        let serving = answered.iter().filter(|status| has_chain && status.is("serving")).count();
+        // A node takes a second or two to notice that its chain has broken. So a chain serves if all
+        // its members say so or, where some were not heard, if a read gets through.
+        let mut unheard_max = 0;
+        if !answered.iter().any(|it| unheard_members(it, &answered).is_some_and(|it| it.is_empty()))
+        {
+            let unsure = answered
+                .iter()
+                .filter(|it| it.is("serving") && unheard_members(it, &answered).is_some());
+            let addresses = Vec::from_iter(unsure.map(|it| it.address.clone()));
+            if !addresses.is_empty()
+                && reads(console, &addresses).await.any(|is_answered| is_answered)
+            {
+                unheard_max = NODES;
+            }
+        }
+        let unheard =
+            |it: &&Status| unheard_members(it, &answered).filter(|it| it.len() <= unheard_max);
+        let chain_lacks = answered.iter().find_map(unheard);
+        let serving =
+            answered.iter().filter(|it| chain_lacks.is_some() && it.is("serving")).count();
         // A node that is still catching up serves too, but no other may be taken down meanwhile.
-        let voters = answered.iter().filter(|status| status.is("voter"));
-        let members = voters.filter(|status| is_in_whole_chain(status, &answered)).count();
+        let members = answered.iter().filter(|it| it.is("voter") && unheard(it).is_some()).count();
 
-        let findings = report::findings(&answered, if serving > 0 { members } else { 0 });
+        let (in_chain, unheard) = chain_lacks
+            .filter(|_| serving > 0)
+            .map(|it| (members + it.len(), it))
+            .unwrap_or_default();
+        let findings = report::findings(&answered, in_chain, &unheard);
         Survey { statuses, serving, members, findings }
     }
 
@@ -99,14 +119,29 @@ impl Survey {
     }
 }
 
-/// Whether every member of this node's chain, which is written like `n2>n0>n1`, says that it is in
-/// that very chain.
-fn is_in_whole_chain(status: &Status, answered: &[&Status]) -> bool {
-    let agrees = |other: &Status| {
+/// Reads a key through each address, and says which answered.
+pub(crate) async fn reads(
+    console: &impl Console,
+    addresses: &[String],
+) -> impl Iterator<Item = bool> {
+    console.call_each(addresses, "EXISTS any").await.into_iter().map(|answer| answer.is_ok())
+}
+
+/// The members of this node's chain, which is written like `n2>n0>n1`, that gave no status. It is nothing
+/// if the node has no chain, or a member says that it is not in that very one.
+fn unheard_members(status: &Status, answered: &[&Status]) -> Option<Vec<String>> {
+    let agrees = |other: &&Status| {
         ["cluster", "promised", "chain"].iter().all(|name| other.field(name) == status.field(name))
     };
-    status.field("chain").split('>').all(|member| {
-        let node = member.trim_start_matches('n');
-        answered.iter().any(|other| other.field("node") == node && agrees(other))
-    })
+    let mut unheard = Vec::new();
+    for member in status.field("chain").split('>') {
+        let node = member.strip_prefix('n').filter(|node| node.parse::<u8>().is_ok())?;
+        let mut answers = answered.iter().filter(|other| other.field("node") == node).peekable();
+        if answers.peek().is_none() {
+            unheard.push(node.into());
+        } else if !answers.any(agrees) {
+            return None;
+        }
+    }
+    Some(unheard)
 }

@@ -7,6 +7,7 @@
 
 use crate::chain::all_nodes;
 use crate::download::Download;
+use crate::engine::StorageError;
 use crate::io::{Io, Outbox, Timer};
 use crate::job::JobOutput;
 use crate::protocol::TICK;
@@ -30,8 +31,9 @@ pub struct Backup {
     read: ReadId,
     /// The answer to that.
     target: Option<(LineageId, u64)>,
-    /// Always the same node if it answers, since only its tables are in an earlier backup.
     lender: NodeId,
+    /// The node whose tables an interrupted run has left in the folder.
+    noted_lender: Option<NodeId>,
     /// How many it has left because they fell silent.
     silent_lenders: usize,
     download: Download,
@@ -52,12 +54,14 @@ impl Backup {
     ) -> Result<Backup, BackupError> {
         let (folder, mut outbox) = (host.disk(), Outbox::default());
         storage::begin_backup(&*folder)?;
+        let noted_lender = storage::lender_of(&*folder)?;
         outbox.streams = Streams::of_backup();
         let me = backup_of(config.node);
         Io { host, me, outbox: &mut outbox }.set_timer(Timer::Tick, Span::ZERO);
         Ok(Backup {
             folder,
-            lender: next_lender(config.node),
+            lender: noted_lender.unwrap_or(next_lender(config.node)),
+            noted_lender,
             silent_lenders: 0,
             config,
             random: (0..3).map(|_| host.random()).collect(),
@@ -70,6 +74,12 @@ impl Backup {
             idle_ticks_max: patience.as_micros() / TICK.as_micros() + 1,
             failure: None,
         })
+    }
+
+    /// Begins with the node that an earlier backup came from, since no other has the same tables.
+    pub fn prefer_lender_of(&mut self, earlier: &dyn Disk) -> Result<(), BackupError> {
+        self.lender = self.noted_lender.or(storage::lender_of(earlier)?).unwrap_or(self.lender);
+        Ok(())
     }
 
     /// The lineage of the chain that has said what the copy must hold, once one has.
@@ -89,11 +99,11 @@ impl Backup {
         let mut random = || self.random.pop().expect("it makes a manifest and one log file");
         let catalog = self.catalog.expect("it is over");
         let written = catalog.write_directory(&self.folder, &self.config, &mut random);
-        storage::finish_backup(
-            self.folder,
-            &self.config,
-            written.map(|()| true).map_err(Into::into),
-        )
+        if let Err(error @ StorageError::Disk(_)) = written {
+            return Err(error.into());
+        }
+        let copied = written.map(|()| Some(self.lender)).map_err(Into::into);
+        storage::finish_backup(self.folder, &self.config, copied)
     }
 
     fn try_handle(&mut self, io: &mut Io<'_>, event: Event<'_>) -> Result<(), BackupError> {
@@ -125,6 +135,9 @@ impl Backup {
         self.download.advance(io, from, chunk_bytes);
         if let Some(catalog) = self.download.take_catalog() {
             self.download.fetch(storage::keep_only(&*self.folder, &catalog.tables)?);
+            if self.noted_lender.replace(self.lender) != Some(self.lender) {
+                storage::note_lender(&*self.folder, self.lender)?;
+            }
             self.download.advance(io, from, chunk_bytes);
             self.catalog = Some(catalog);
         }

@@ -92,7 +92,7 @@ settings! {
     window_entries = 256, 1, 4096;
     /// The size at which a message to a node that is catching up is cut off.
     chunk_bytes = MIB, 256, 8 * MIB;
-    /// Requests that a node has in flight for its clients, for writes and for each read mode.
+    /// Requests that a node has in flight for its clients, for writes, and for each read mode's reads of keys and of ranges.
     lanes = 4, 1, 64;
     /// The most keys in a request made of several commands.
     request_keys = 512, 1, 512;

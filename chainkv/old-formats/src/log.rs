@@ -27,10 +27,29 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// Leaves out the files that the checkpoint covers, if the log is damaged.
+    /// If a file is lost, reads up to the gap. Nothing beyond one is ever replayed.
     pub(crate) fn read(disk: &dyn Disk, checkpoint: Position) -> Result<Log, StorageError> {
-        let numbers = segment::numbers(disk)?;
-        let whole = Log::read_files(disk, &numbers, checkpoint);
+        let mut runs = segment::runs(disk)?;
+        let why = match Log::read_run(disk, &runs.next().unwrap_or_default(), checkpoint) {
+            Err(StorageError::Damaged(why)) => why,
+            newest => return newest,
+        };
+        let mut older = runs.map(|run| Log::read_run(disk, &run, checkpoint));
+        let sound = older.find(|log| !matches!(log, Err(StorageError::Damaged(_))));
+        let log = match sound {
+            Some(log) => log?,
+            None => Log { lineage: Lineage::UNRECORDED, ..Log::read_files(disk, &[], checkpoint)? },
+        };
+        Ok(Log { damage: Some(why), ..log })
+    }
+
+    /// Leaves out the files that the checkpoint covers, if the log is damaged.
+    fn read_run(
+        disk: &dyn Disk,
+        numbers: &[u64],
+        checkpoint: Position,
+    ) -> Result<Log, StorageError> {
+        let whole = Log::read_files(disk, numbers, checkpoint);
         if whole.as_ref().map_or_else(StorageError::is_damage, |log| log.damage.is_some()) {
             for (first, &number) in numbers.iter().enumerate().rev() {
                 let segment = Segment::read(disk, number)?;
@@ -50,10 +69,16 @@ impl Log {
     ) -> Result<Log, StorageError> {
         let first_file = numbers.first().copied().unwrap_or_default();
         let mut log = Log { first_file, blank: true, ..Log::default() };
-        for number in numbers {
+        'files: for number in numbers {
             let segment = Segment::read(disk, *number)?;
             let (batches, end) = segment.batches()?;
-            batches.into_iter().try_for_each(|it| log.replay(it.into(), checkpoint.index))?;
+            for batch in batches.into_iter().map(Batch::from) {
+                if let Some(last) = log.batch_number.filter(|last| last + 1 != batch.number) {
+                    log.damage = Some(format!("the log lacks batch {}", last + 1));
+                    break 'files;
+                }
+                log.replay(batch, checkpoint.index);
+            }
             // Only the very last write can have been unsynced.
             let is_torn = || {
                 Some(number) == numbers.last() && !segment.may_go_on_after(end, log.batch_number)
@@ -87,11 +112,9 @@ impl Log {
         (self.base.index..=self.last.index).contains(&index).then_some(Position { epoch, index })
     }
 
-    fn replay(&mut self, batch: Batch<Vec<Entry>>, checkpoint: u64) -> Result<(), StorageError> {
+    fn replay(&mut self, batch: Batch<Vec<Entry>>, checkpoint: u64) {
         let Batch { number, promised, lineage, blank, after, entries, .. } = batch;
-        if let Some(last) = self.batch_number.replace(number).filter(|last| last + 1 != number) {
-            return Err(StorageError::Damaged(format!("the log lacks batch {}", last + 1)));
-        }
+        self.batch_number = Some(number);
         (self.promised, self.lineage, self.blank) = (promised, lineage, blank);
         if self.position(after.index) == Some(after) {
             self.unapplied.truncate(after.index.saturating_sub(checkpoint) as usize);
@@ -109,7 +132,6 @@ impl Log {
                 self.unapplied.push(entry);
             }
         }
-        Ok(())
     }
 
     /// A snapshot has made every entry so far void.

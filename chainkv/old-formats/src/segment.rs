@@ -26,13 +26,12 @@ pub(crate) struct Segment {
     secret: Option<u64>,
 }
 
-/// The last run of consecutive log files. Removals were not synced, so older ones may have returned.
-pub(crate) fn numbers(disk: &dyn Disk) -> Result<Vec<u64>, StorageError> {
+/// The runs of consecutive log files, newest first. Removals were not synced, so all but the first are
+/// usually files that have returned.
+pub(crate) fn runs(disk: &dyn Disk) -> Result<impl Iterator<Item = Vec<u64>>, StorageError> {
     let names = disk.list()?;
-    let mut numbers: Vec<_> =
-        names.iter().filter_map(|it| chainkv_core::segment_number(it)).collect();
-    let gap = numbers.windows(2).rposition(|pair| pair[0] + 1 != pair[1]);
-    Ok(numbers.split_off(gap.map_or(0, |before| before + 1)))
+    let numbers: Vec<_> = names.iter().filter_map(|it| chainkv_core::segment_number(it)).collect();
+    Ok(Vec::from_iter(numbers.chunk_by(|a, b| a + 1 == *b).map(Vec::from)).into_iter().rev())
 }
 
 impl Segment {

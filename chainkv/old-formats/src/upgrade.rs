@@ -57,7 +57,7 @@ fn rewrite_all(
         })?;
 
     report(&format!("upgrading the data to format {DISK_VERSION}, which rewrites all of it"));
-    for number in segment::numbers(&**disk)? {
+    for number in segment::runs(&**disk)?.next().unwrap_or_default() {
         let segment = match Segment::read(&**disk, number) {
             // The log was read without it, so the boot will do without it too.
             Err(StorageError::Unreadable(_)) if number < first_file => continue,

@@ -1,5 +1,6 @@
 //! A cluster's own certificate authority, and its secrets.
 
+use crate::machine::replace_file;
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
@@ -7,7 +8,6 @@ use rcgen::{
 };
 use rustix::rand::{GetRandomFlags, getrandom};
 use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 /// The names of the files that `chainkv init` writes.
@@ -69,11 +69,9 @@ pub fn read_accepted(path: &Path) -> Result<Vec<String>> {
     Ok(values)
 }
 
-/// Writes a file durably, for its owner's eyes only.
+/// Writes a file durably and all at once, for its owner's eyes only.
 pub fn write_private(path: &Path, text: &str) -> Result<()> {
-    let mut options = std::fs::File::options();
-    let file = options.write(true).create(true).truncate(true).mode(0o600).open(path);
-    file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+    replace_file(path, |file| file.write_all(text.as_bytes()))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 

@@ -4,14 +4,23 @@ use anyhow::{Context, Result};
 use chainkv_core::LineageId;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-/// Gives a file new contents, durably and all at once.
+/// Gives a file new contents, durably and all at once. It keeps its owner and permissions, and any link
+/// that leads to it. A new file is private.
 pub fn replace_file(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> io::Result<()> {
+    let old = path.try_exists()?.then(|| path.metadata()).transpose()?;
+    let path = &if old.is_some() { path.canonicalize() } else { std::path::absolute(path) }?;
     let draft = path.with_added_extension("next");
     let mut file =
         File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+    if let Some(old) = old {
+        file.set_permissions(old.permissions())?;
+        if rustix::process::geteuid().is_root() {
+            fchown(&file, Some(old.uid()), Some(old.gid()))?;
+        }
+    }
     fill(&mut file)?;
     file.sync_all()?;
     fs::rename(&draft, path)?;

@@ -6,20 +6,22 @@
 use super::directory::{RESTORED, STATE, is_data_file, is_incoming, remove_where};
 use super::offline::{Recovered, recover};
 use super::{Contents, sealed};
+use crate::chain::all_nodes;
 use crate::engine::{FileId, FileInfo, StorageError};
 use crate::{Config, Epoch, Lineage, Position};
 use alloc::format;
 use alloc::string::String;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::{Disk, DiskError, File};
+use reprise_host::{Disk, DiskError, File, NodeId};
 use xxhash_rust::xxh3::Xxh3;
 
 /// Written last, so a backup that has one is whole.
 const MANIFEST: &str = "manifest";
-/// A backup makes this first, and renames it to [`MANIFEST`] last.
+/// A backup makes this first, and renames it to [`MANIFEST`] last. Until then it may name the lender.
 const BACKING_UP: &str = "backing-up";
 /// Manifests list one of these two names, which have no file, to tell the backup's [`Provenance`].
+/// In the place of a checksum, the first may name the lender.
 const CONFIRMED: &str = "confirmed";
 const SALVAGED: &str = "salvaged";
 /// A file that earlier versions put in their backups, and that is of no use now.
@@ -82,7 +84,7 @@ pub fn salvage(
 ) -> Result<Position, BackupError> {
     begin_backup(&*backup)?;
     let copied = copy_files(data, backup.clone(), config);
-    finish_backup(backup, config, copied.map(|()| false))
+    finish_backup(backup, config, copied.map(|()| None))
 }
 
 /// Copies a directory's data, and makes sure that a boot would keep it.
@@ -97,17 +99,19 @@ fn copy_files(data: &dyn Disk, backup: Arc<dyn Disk>, config: &Config) -> Result
     recover_whole(backup, config).map(drop)
 }
 
-/// Reads all of a copy and writes its manifest. `copied` says whether the cluster
-/// has confirmed it. After any error the folder is left empty.
+/// Reads all of a copy and writes its manifest. `copied` names the lender, if the cluster
+/// has confirmed it. After an error the folder is left empty, unless such a copy may yet be finished.
 pub(crate) fn finish_backup(
     backup: Arc<dyn Disk>,
     config: &Config,
-    copied: Result<bool, BackupError>,
+    copied: Result<Option<NodeId>, BackupError>,
 ) -> Result<Position, BackupError> {
-    let finished = copied.and_then(|confirmed| {
+    let is_fetched = matches!(copied, Ok(Some(_)));
+    let finished = copied.and_then(|lender| {
         let (position, mut manifest) = verify(backup.clone(), config)?;
-        manifest.push((if confirmed { CONFIRMED } else { SALVAGED }.into(), 0));
+        manifest.push(lender.map_or((SALVAGED.into(), 0), confirmed_by));
         let file = backup.open_or_create(BACKING_UP)?;
+        file.resize(0)?;
         sealed::write(&*file, &manifest)?;
         file.sync()?;
         backup.sync()?;
@@ -115,7 +119,9 @@ pub(crate) fn finish_backup(
         backup.sync()?;
         Ok(position)
     });
-    if finished.is_err() {
+    let can_go_on =
+        |error: &_| is_fetched && matches!(error, BackupError::Storage(StorageError::Disk(_)));
+    if finished.as_ref().is_err_and(|error| !can_go_on(error)) {
         // The first error says more, and what is left has no manifest that could pass for whole.
         let _ = clear(&*backup);
     }
@@ -179,8 +185,27 @@ pub(crate) fn begin_backup(folder: &dyn Disk) -> Result<(), BackupError> {
         return Err(BackupError::NotEmpty);
     }
     remove_where(folder, is_leftover)?;
-    folder.open_or_create(BACKING_UP)?.resize(0)?;
+    folder.open_or_create(BACKING_UP)?;
     Ok(folder.sync()?)
+}
+
+fn confirmed_by(lender: NodeId) -> (Vec<u8>, u64) {
+    (CONFIRMED.into(), u64::from(lender.0) + 1)
+}
+
+/// Notes in an unfinished backup whose tables it has.
+pub(crate) fn note_lender(folder: &dyn Disk, lender: NodeId) -> Result<(), DiskError> {
+    let file = folder.open(BACKING_UP)?;
+    file.resize(0)?;
+    sealed::write(&*file, &Manifest::from([confirmed_by(lender)]))
+}
+
+/// Whose tables a backup has, finished or not, if it says.
+pub(crate) fn lender_of(folder: &dyn Disk) -> Result<Option<NodeId>, DiskError> {
+    let name = folder.list()?.into_iter().find(|name| name == MANIFEST || name == BACKING_UP);
+    let Some(name) = name else { return Ok(None) };
+    let manifest: Manifest = sealed::read(&*folder.open(&name)?)?.unwrap_or_default();
+    Ok(all_nodes().find(|&node| manifest.contains(&confirmed_by(node))))
 }
 
 /// Removes all tables but these, which are in order, and gives those that are missing.

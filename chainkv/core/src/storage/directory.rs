@@ -19,6 +19,8 @@ use reprise_host::{Disk, DiskError, File, Instruments, sometimes};
 pub(super) const STATE: &str = "state";
 /// That of an engine which is still being filled.
 pub(super) const INCOMING: &str = "state.incoming";
+/// The same, from an earlier format. The program of that format would take [`INCOMING`] for its own.
+const IMPORTED: &str = "state.imported";
 /// Names the tables of a snapshot that is being received; see `incoming.rs`.
 pub(super) const INCOMING_LIST: &str = "state.incoming.list";
 /// While this exists, nothing else in the directory can be trusted.
@@ -81,19 +83,20 @@ pub(super) fn create_empty(
     config: &Config,
     origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
-    let mut engine = create_incoming(disk, config, origin)?;
+    remove_incoming(&**disk)?;
+    let mut engine = open_incoming(disk, config, origin)?;
     engine.checkpoint(Vec::new(), &Summary::default().encode(Owner::of(config)))?;
     Ok(engine)
 }
 
-/// An empty engine beside the present one. `origin` must be random.
-pub(super) fn create_incoming(
+/// An empty engine beside the files of an earlier format. `origin` must be random.
+pub(super) fn create_imported(
     disk: &Arc<dyn Disk>,
     config: &Config,
     origin: u64,
 ) -> Result<Box<dyn Engine>, StorageError> {
     remove_incoming(&**disk)?;
-    open_incoming(disk, config, origin)
+    (config.open_engine)(disk.clone(), IMPORTED, &config.settings, origin)
 }
 
 pub(super) fn open_incoming(
@@ -147,8 +150,8 @@ pub(super) fn is_partial(name: &str) -> bool {
 
 /// Whether this is part of a copy, other than a whole table.
 pub(super) fn is_incoming(name: &str) -> bool {
-    let is_draft = || name.starts_with(INCOMING) && name == draft_name(INCOMING);
-    [INCOMING, INCOMING_LIST].contains(&name) || is_partial(name) || is_draft()
+    let is_manifest = |it: &str| name.starts_with(it) && (name == it || name == draft_name(it));
+    name == INCOMING_LIST || is_partial(name) || [INCOMING, IMPORTED].into_iter().any(is_manifest)
 }
 
 /// The tables that belong neither to `state` nor to a copy. Neither may be writing.

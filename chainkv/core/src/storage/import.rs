@@ -129,7 +129,7 @@ pub fn import_checkpoint(
     config: &Config,
     random: u64,
 ) -> Result<(), StorageError> {
-    let mut engine = directory::create_incoming(disk, config, random)?;
+    let mut engine = directory::create_imported(disk, config, random)?;
     directory::remove_tables(&**disk, directory::strays(&**disk, &*engine.view())?)?;
     let (summary, settings) = (summary.encode(Owner::of(config)), &config.settings);
     let mut save = |changes| engine.checkpoint(changes, &summary).and_then(|()| engine.merge_all());

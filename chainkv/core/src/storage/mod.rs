@@ -43,7 +43,7 @@ pub(crate) use apply::Applied;
 pub use backup::{
     BackupError, Provenance, import, is_backup, is_half_restored, restore, salvage, verify_backup,
 };
-pub(crate) use backup::{begin_backup, finish_backup, keep_only};
+pub(crate) use backup::{begin_backup, finish_backup, keep_only, lender_of, note_lender};
 pub use batch::Batch;
 pub(crate) use count::{Counted, PartId};
 pub use directory::mark_damaged;

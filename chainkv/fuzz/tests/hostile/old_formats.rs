@@ -141,6 +141,7 @@ fn an_upgrade_from_format_2_that_is_killed_at_any_step_leaves_the_old_files_or_t
         let disk = Memory::of(disk.files());
         if chainkv_old_formats::is_old(&*disk).unwrap() {
             assert!(FORMAT_2[0].iter().all(|(name, bytes)| disk.get(name) == *bytes));
+            assert!(disk.open("state.incoming").is_err(), "the old program would open it");
         }
         upgrade(&disk).unwrap();
         assert_has_all_of_format_2(&disk);
@@ -202,6 +203,25 @@ fn a_damaged_log_is_converted_only_when_that_is_asked_for() {
     files.values_mut().nth_back(1).unwrap()[20] ^= 1;
     assert_refused_unharmed(&files, "--salvage");
     assert!(convert(&files, &Arc::default(), true).unwrap() < end_of(&FORMAT_1[0]).unwrap());
+}
+
+#[test]
+fn a_log_that_has_lost_a_file_is_salvaged_up_to_the_gap() {
+    let logs = |files: &Files| {
+        Vec::from_iter(files.keys().filter(|it| segment_number(it).is_some()).cloned())
+    };
+    let (whole, mut ends) = (&FORMAT_1[0], Vec::new());
+    for name in logs(whole).split_last().unwrap().1 {
+        let [mut lost, mut emptied] = [whole.clone(), whole.clone()];
+        lost.remove(name);
+        emptied.insert(name.clone(), Vec::new());
+        for files in [lost, emptied].iter().filter(|files| end_of(files).is_err()) {
+            assert_refused_unharmed(files, "--salvage");
+            ends.push(convert(files, &Arc::default(), true).unwrap());
+        }
+    }
+    assert!(ends.is_sorted() && *ends.last().unwrap() < end_of(whole).unwrap(), "{ends:?}");
+    assert!(ends.chunks(2).all(|pair| pair[0] == pair[1]), "{ends:?}");
 }
 
 fn last_log(files: &mut Files) -> &mut Vec<u8> {

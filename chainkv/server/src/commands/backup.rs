@@ -68,7 +68,7 @@ pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
     let Paths { file, backup } = &arguments.paths;
     let (setup, config) = NodeFile::load(file)?;
     let made = if arguments.salvage {
-        let data = Directory::lock(&setup.directory).context("stop the node first")?;
+        let data = open(&setup.directory)?;
         ensure!(
             !is_old(&data)?,
             "{} has files of an earlier format. Back it up with the program that wrote it, or first run \
@@ -80,8 +80,11 @@ pub fn back_up(arguments: &BackupArguments) -> Result<ExitCode> {
         let setup = Setup { directory: backup.clone(), ..setup.clone() };
         let patience = Span::secs(arguments.wait.into());
         let begin = |host: &mut dyn Host| -> Result<Backup> {
-            let begun = Backup::begin(host, config, patience)?;
-            arguments.since.iter().try_for_each(|earlier| link_tables(earlier, backup))?;
+            let mut begun = Backup::begin(host, config, patience)?;
+            if let Some(earlier) = &arguments.since {
+                link_tables(earlier, backup)?;
+                begun.prefer_lender_of(&open(earlier)?)?;
+            }
             Ok(begun)
         };
         run_tool(&setup, begin, Backup::is_over)??.finish()
@@ -119,9 +122,10 @@ fn link_tables(earlier: &Path, backup: &Path) -> Result<()> {
     Ok(())
 }
 
-fn open(backup: &Path) -> Result<Directory> {
-    ensure!(backup.is_dir(), "there is no folder {}", backup.display());
-    Ok(Directory::lock(backup)?.read_only())
+/// Opens a folder that is only to be read.
+pub fn open(folder: &Path) -> Result<Directory> {
+    ensure!(folder.is_dir(), "there is no folder {}", folder.display());
+    Directory::lock_to_read(folder).context("stop the node first, or let the backup end")
 }
 
 pub fn verify(VerifyArguments { backup }: &VerifyArguments) -> Result<ExitCode> {

@@ -4,7 +4,7 @@ use crate::config::{self, DEFAULT_PORT, NodeFile};
 use crate::credentials::random_hex;
 use crate::supervisor::{Supervised, note};
 use crate::terminal::{Terminal, first_port, local_addresses};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail};
 use chainkv_admin::{Status, recover};
 use chainkv_core::NODES;
 use reprise_host::os::Directory;
@@ -79,6 +79,10 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+fn config_name(node: usize) -> String {
+    format!("node{node}.toml")
+}
+
 fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<PathBuf> {
     let file = NodeFile {
         cluster: record.name.clone(),
@@ -89,7 +93,7 @@ fn write_config(arguments: &Arguments, record: &Record, node: usize) -> Result<P
         settings: arguments.settings.iter().cloned().collect(),
         ..NodeFile::default()
     };
-    let path = std::path::absolute(arguments.dir.join(format!("node{node}.toml")))?;
+    let path = std::path::absolute(arguments.dir.join(config_name(node)))?;
     let text = format!("# Rewritten by each `chainkv cluster`.\n{}", toml::to_string(&file)?);
     // An unchanged file is left alone, so that a full disk does not prevent a start.
     if std::fs::read_to_string(&path).ok().as_ref() != Some(&text) {
@@ -158,11 +162,13 @@ impl Record {
                 Ok(toml::from_slice(&bytes)?)
             }
             Err(DiskError::NotFound) => {
-                ensure!(
-                    !directory.list()?.iter().any(|name| name == "node0.toml"),
-                    "it is missing, though a cluster has run here. Write it again with \
-                     `founded = true`, and as `name` the `cluster` in node0.toml"
-                );
+                let files = directory.list()?;
+                if let Some(file) = (0..NODES).map(config_name).find(|it| files.contains(it)) {
+                    bail!(
+                        "it is missing, though a cluster has run here. Write it again with \
+                         `founded = true`, and as `name` the `cluster` in {file}"
+                    );
+                }
                 let name = format!("local-{}", random_hex::<8>()?);
                 let record = Record { name, founded: false };
                 record.save(directory).map(|()| record)

@@ -1,5 +1,6 @@
 //! `chainkv inspect` and `chainkv convert`.
 
+use super::backup::open;
 use crate::config::NodeFile;
 use crate::credentials::random;
 use anyhow::{Context, Result, ensure};
@@ -45,7 +46,7 @@ pub struct ConvertArguments {
 }
 
 pub fn inspect(InspectArguments { folders }: &InspectArguments) -> Result<ExitCode> {
-    let directories = folders.iter().map(|it| lock(it)).collect::<Result<Vec<_>>>()?;
+    let directories = folders.iter().map(|it| open(it)).collect::<Result<Vec<_>>>()?;
     let replicas: Vec<_> = directories.iter().map(|it| OldReplica::read(it)).collect();
     for (folder, replica) in folders.iter().zip(&replicas) {
         println!("{}", folder.display());
@@ -116,7 +117,7 @@ fn phrase(relation: Relation) -> &'static str {
 
 pub fn convert(ConvertArguments { file, old, salvage }: &ConvertArguments) -> Result<ExitCode> {
     let (setup, config) = NodeFile::load(file)?;
-    let source = lock(old)?;
+    let source = open(old)?;
     ensure!(
         setup.directory.canonicalize().ok() != Some(old.canonicalize()?),
         "{} is the node's own directory; move it away, and give its new place",
@@ -139,9 +140,4 @@ pub fn convert(ConvertArguments { file, old, salvage }: &ConvertArguments) -> Re
         eprintln!("warning: {end}. {TORN_ADVICE}");
     }
     Ok(ExitCode::SUCCESS)
-}
-
-fn lock(folder: &Path) -> Result<Directory> {
-    ensure!(folder.is_dir(), "there is no folder {}", folder.display());
-    Directory::lock(folder).context("stop the node first, and name each folder once")
 }

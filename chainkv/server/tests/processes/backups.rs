@@ -554,3 +554,48 @@ fn a_backup_is_kept_beside_the_directories_of_its_earlier_restore() {
     keep_restored_node(&mut nodes);
     assert_eq!(read(port, "GET order"), "backup");
 }
+
+#[test]
+fn a_backup_goes_back_to_the_node_whose_tables_it_has() {
+    let mut nodes = Nodes::serving(SHORT_LOG);
+    nodes.write(300);
+    nodes.signal(&[3], Signal::TERM);
+    nodes.processes[3].take().unwrap().0.wait().unwrap();
+    assert_success(&nodes.run("backup", "monday"));
+    nodes.start(&[3]);
+    nodes.await_full_chain();
+    let tables = |folder| {
+        let tables = nodes.files(folder).filter(|path| path.to_string_lossy().contains("/table."));
+        Vec::from_iter(tables.map(|path| path.file_name().unwrap().to_owned()))
+    };
+    let first = tables("monday");
+    assert_success(
+        &nodes.run(&format!("backup --since {}", nodes.path("monday").display()), "tuesday"),
+    );
+    assert!(tables("tuesday").iter().any(|it| first.contains(it)));
+    fs::rename(nodes.path("monday/manifest"), nodes.path("monday/backing-up")).unwrap();
+    assert_success(&nodes.run("backup", "monday"));
+    assert!(tables("monday").iter().any(|it| first.contains(it)));
+}
+
+#[test]
+fn commands_that_only_read_a_folder_share_it() {
+    let mut nodes = Nodes::with_one_stopped();
+    assert_success(&nodes.run("backup", "copy"));
+    let readers = ["copy", "data/2"].map(|name| fs::File::open(nodes.path(name)).unwrap());
+    readers.iter().for_each(|reader| reader.lock_shared().unwrap());
+    assert!(nodes.run("backup --salvage", "salvaged").status.success());
+    assert_success(&feed(chainkv().arg("verify").arg(nodes.path("copy")), ""));
+    assert_success(&nodes.run(&format!("backup --since {}", nodes.path("copy").display()), "next"));
+    nodes.restore_and_find(0);
+}
+
+#[test]
+fn the_status_of_one_node_does_not_deny_its_chain() {
+    let nodes = Nodes::serving("");
+    let status = || feed(chainkv().args(["status", &format!("127.0.0.1:{}", nodes.port)]), "");
+    eventually("it tells of the chain", || text(&status()).contains("The chain answers reads"));
+    assert_eq!(status().status.code(), Some(1));
+    nodes.signal(&[1, 2, 3], Signal::KILL);
+    assert!(!text(&status()).contains("The chain answers reads"));
+}

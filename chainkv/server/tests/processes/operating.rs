@@ -244,3 +244,14 @@ fn a_bad_configuration_is_refused_with_the_field_at_fault() {
     }
     assert!(!folder.path().join("data").exists());
 }
+
+#[test]
+fn a_saved_configuration_of_any_node_is_not_overwritten_by_a_new_cluster() {
+    let folder = TempDir::new().unwrap();
+    let saved = folder.path().join("node2.toml");
+    std::fs::write(&saved, "cluster = 'local-1'").unwrap();
+    let mut supervisor = Cluster::launch(folder.path(), free_ports(5));
+    let is_kept = || std::fs::read(&saved).unwrap() == b"cluster = 'local-1'";
+    eventually("it has decided", || supervisor.0.try_wait().unwrap().is_some() || !is_kept());
+    assert!(is_kept());
+}

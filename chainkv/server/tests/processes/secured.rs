@@ -253,3 +253,20 @@ fn a_password_without_tls_is_refused() {
         assert_eq!(node.0.wait().unwrap().code(), Some(2));
     }
 }
+
+#[test]
+fn a_rotation_that_could_not_write_a_file_is_whole_when_repeated() {
+    let (folder, hosts) = (TempDir::new().unwrap(), ["a", "b", "c", "d", "e"]);
+    let mut init = chainkv();
+    init.args(["init", "--cluster", "orders", "--dir"]).arg(folder.path()).args(hosts);
+    assert!(feed(&mut init, "").status.success());
+    let trusted = || std::fs::read_to_string(folder.path().join("client/authority.crt")).unwrap();
+    // There is room for one certificate in a file, and not for two.
+    for (limit, succeeds) in [(trusted().len() * 3 / 2, false), (1 << 20, true)] {
+        let mut rotate = std::process::Command::new("prlimit");
+        rotate.args(["--core=0", &format!("--fsize={limit}")]).arg(chainkv().get_program());
+        rotate.args(["rotate", "prepare", "--dir"]).arg(folder.path());
+        assert_eq!(feed(&mut rotate, "").status.success(), succeeds);
+    }
+    assert_eq!(trusted().matches("END CERTIFICATE").count(), 2);
+}

@@ -211,6 +211,11 @@ fn with_outdated_voter(seed: u64, room: usize) -> Lab {
     lab.split(&[&[0, 1, 2, 3]]);
     lab.await_chain(&[0, 1, 2, 3]);
     write(&mut lab, 20, "b");
+    if room == 0 {
+        // It frees old log once the disk is full. That room is taken from it too.
+        lab.leave_room(4, 0);
+        lab.wait(Span::secs(2));
+    }
     lab.leave_room(4, room);
     lab.kill(&[2, 3]);
     lab.wait(Span::secs(5));

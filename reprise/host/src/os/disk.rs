@@ -26,21 +26,31 @@ pub struct Directory {
 impl Directory {
     /// Locks a directory, first making it durably if it is missing.
     pub fn lock(path: &Path) -> Result<Directory, HostError> {
+        let made = std::path::absolute(path).and_then(|path| create_durably(&path));
+        made.map_err(|error| HostError::Directory(path.into(), error))?;
+        Directory::locked(path, fs::File::try_lock, OFlag::O_RDWR)
+    }
+
+    /// Keeps only writers out of a directory, and opens its files only for reading. So they may be
+    /// write-protected, and others may read them too.
+    pub fn lock_to_read(path: &Path) -> Result<Directory, HostError> {
+        Directory::locked(path, fs::File::try_lock_shared, OFlag::O_RDONLY)
+    }
+
+    fn locked(
+        path: &Path,
+        try_lock: fn(&fs::File) -> Result<(), fs::TryLockError>,
+        access: OFlag,
+    ) -> Result<Directory, HostError> {
         let lock = || {
-            create_durably(&std::path::absolute(path)?)?;
             let handle = fs::File::open(path)?;
-            once_released(ErrorKind::WouldBlock, || Ok(handle.try_lock()?))?;
-            Ok(Directory { handle, access: OFlag::O_RDWR })
+            once_released(ErrorKind::WouldBlock, || Ok(try_lock(&handle)?))?;
+            Ok(Directory { handle, access })
         };
         lock().map_err(|error: io::Error| match error.kind() {
             ErrorKind::WouldBlock => HostError::Locked(path.into()),
             _ => HostError::Directory(path.into(), error),
         })
-    }
-
-    /// Opens files only for reading, so that they may be write-protected.
-    pub fn read_only(self) -> Directory {
-        Directory { access: OFlag::O_RDONLY, ..self }
     }
 
     fn open_file(&self, name: &str, flags: OFlag) -> Result<Arc<dyn File>, DiskError> {
@@ -204,5 +214,5 @@ mod tests {
 
 #[test]
 fn a_file_system_that_reports_no_size_is_not_full() {
-    assert_eq!(Directory::lock(Path::new("/proc/self/fd")).unwrap().free_bytes(), None);
+    assert_eq!(Directory::lock_to_read(Path::new("/proc")).unwrap().free_bytes(), None);
 }
