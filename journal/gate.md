@@ -232,3 +232,27 @@ The edit keeps every promise on a sound store, but on this base it makes `snapsh
 | Breed a line that tells as much against the base | It passes a change that fixes one bug and brings its twin. |
 
 A second bug in installing snapshots would give the same counts, words and probes. Only the base's fix tells the two apart, and the gate has no build with that.
+
+## Giving the base its own search
+
+A plan is found and shrunk on the change, and its variations were bred for disagreement. So any edit that moved an old bug's window lost near that plan, and three patches then turned some such losses into passes.
+The score now says only that the change fails more often. What follows from that is decided afterwards.
+
+| Step | Rule |
+|---|---|
+| Duel | No scored variation has children. A fragile plan first gets a search of the change alone, whose best plans are then varied afresh. A run that is the same on both builds counts for nothing. |
+| Places | The faults are aimed at every order of the nodes, and at each nearby count of calls. The bug has *moved* if the base has it elsewhere, and the change has no more failing places than the base. |
+| Blame | The base gets a search of its own, also from the plan made two and four times as long. If it finds the symptom, the finding is `undecided`. |
+
+Blame survives that last step in two cases. Each build's failures may all reach a probe that the other's never do. Or the plans that were chosen on the *base* may still fail over four times as often on the change.
+
+| Tried | Outcome |
+|---|---|
+| Pass if plans that fail only on the change fail on the base once retimed a little | No signal. For `heartbeat-at-every-tick`, 10 of 17 did, and so did 9 of 17 that passed on both. For `checkpoint-on-new-chain`, none of either. |
+| Blame a change that adds a failing node and keeps the old one | Dropped. An edit that gives a second node the same work has the same runs. |
+| Measure "far likelier" on the base's fittest parents | Those lack the jitter with which they failed, so the base might pass them all. It uses the failing plans themselves. |
+| Search the base only from the shrunk plan | Together with the row above, it blamed a toy whose base needs an outage 2.5 times as long. |
+| End a duel at its first limit if the score is low, or at 8 to 0 | The first passed a bug made eight times as likely. The second held up an edit that only shifted luck. Both now get the longer limit. |
+| Count failures of both builds for the change | Not built. It would pass `heartbeat-at-every-tick`, and also a twin of any common bug. |
+
+The figures are in [the results](../docs/results.md#the-gate), and each bug has a file in `bugs/`, from [KT-3](bugs/kt-3-moved-window-clears-a-new-one.md) on.

@@ -10,6 +10,9 @@ use reprise_plan::{
     Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Violation,
 };
 use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A toy that fails if a rule says so of a fault and a draw below 1,000. Each edit has other draws.
@@ -41,14 +44,18 @@ impl Oracle for Ruled {
     }
 }
 
-/// The origin of a failure that `fault` gives the change alone, in a search that begins at `seed`.
-fn origin([base, head]: [&Ruled; 2], fault: &Fault, seed: u64) -> BugOrigin {
+/// A failure that `fault` gives the change alone, in a search that begins at `seed`.
+fn failure_of_the_change([base, head]: [&Ruled; 2], fault: &Fault, seed: u64) -> ShrunkFailure {
     let plans = (seed << 32..).map(|luck| Plan { faults: vec![fault.clone()], ..plan(luck, []) });
     let failing = |plan: Plan| Some((head.run(&plan).unwrap().failure?, plan));
     let (failure, plan) =
         plans.filter(|it| base.run(it).unwrap().failure.is_none()).find_map(failing).unwrap();
     let variations = Default::default();
-    let known = ShrunkFailure { plan, failure, variations, faults_before: 1, minimal: true };
+    ShrunkFailure { plan, failure, variations, faults_before: 1, minimal: true }
+}
+
+fn origin([base, head]: [&Ruled; 2], fault: &Fault, seed: u64) -> BugOrigin {
+    let known = failure_of_the_change([base, head], fault, seed);
     Change { base, head }.attribute(&known).unwrap().origin
 }
 
@@ -135,6 +142,18 @@ fn windows_of_calls_may_move_and_grow_but_one_more_is_no_pass() {
     }
 }
 
+/// The base's crash comes in the next request, if there is one.
+#[test]
+fn a_window_may_grow_though_the_base_often_fails_past_its_end() {
+    let up_to = |last| {
+        ruled(0, move |it, draw| draw < 700 || it.crash_point.iter().any(|it| it.skip <= last))
+    };
+    let fault = Fault { crash_point: Some(CrashPoint::after_calls(4)), ..crash_for(1_000) };
+    for seed in 0..10 {
+        assert_eq!(origin([&up_to(3), &up_to(4)], &fault, seed), Inherited, "{seed}");
+    }
+}
+
 #[test]
 fn moving_an_old_bug_to_another_node_does_not_clear_a_new_one_on_a_third() {
     let on = |edit, nodes: &'static [u8]| {
@@ -183,4 +202,28 @@ fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
         assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
         assert!(found(&plans[..1_000]).unwrap().is_none());
     }
+}
+
+/// A toy whose runs have few events, and a history that takes a second to check.
+struct Slow<'a>(Ruled, &'a AtomicU64);
+
+impl Oracle for Slow<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        self.1.fetch_add(1, Relaxed);
+        Ok(Run { events: 20_000, cpu: Duration::from_secs(1), ..self.0.run(plan)? })
+    }
+}
+
+#[test]
+#[should_panic(expected = "it goes on")]
+fn known_issue_a_comparison_ends_within_ten_core_minutes_though_its_checks_are_slow() {
+    let seconds = AtomicU64::new(0);
+    let [base, head] = [0, 1].map(|rate| Slow(ruled(0, move |_, draw| draw < rate), &seconds));
+    let known = failure_of_the_change([&base.0, &head.0], &crash_for(1_000), 0);
+    Change { base: &base, head: &head }.attribute(&known).unwrap();
+    assert!(seconds.load(Relaxed) < 600, "it goes on");
 }

@@ -157,6 +157,12 @@ impl<'a> Duel<'a> {
         })
     }
 
+    /// The plans that failed on the change alone.
+    pub fn against_the_change(&self) -> impl Iterator<Item = &Plan> + Clone {
+        let trials = self.comparison.trials.iter();
+        trials.filter(|it| sides(&self.failure, it) == [true, false]).map(|it| &it.plan)
+    }
+
     /// The other violations that ended the base's runs, if they did so in most of those that speak
     /// against the change. The base may have the bug behind them.
     pub fn obstacles(&self) -> Vec<IgnoredSymptom> {

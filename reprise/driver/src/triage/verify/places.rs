@@ -19,7 +19,7 @@ const SHUFFLES: u64 = 128;
 /// A count of calls is moved by up to its own size and this many, but no further than the next.
 const CALLS_MIN: u32 = 8;
 const CALLS_MAX: u32 = 32;
-/// Every place is tried until the plan's own has failed so often on the change. One that fails as
+/// Every place is tried until the plan's own has failed so often on the change alone. One that fails as
 /// readily on the base has then hardly been missed.
 const OWN_FAILURES_ENOUGH: usize = 12;
 /// The most that the base gets for that.
@@ -73,7 +73,7 @@ struct Sweep {
 
 impl Change<'_> {
     pub(super) fn look_elsewhere(&self, duel: &Duel<'_>) -> Result<Elsewhere, TriageError> {
-        if duel.failures()[HEAD].len() < DUEL_FAILURES_MIN {
+        if duel.against_the_change().count() < DUEL_FAILURES_MIN {
             return Ok(Elsewhere::Nothing);
         }
         let of_nodes = Sweep::of_nodes(duel.plan(), self.head.catalog().nodes);
@@ -120,8 +120,7 @@ impl Sweep {
 
     fn run(&mut self, change: &Change<'_>, duel: &Duel<'_>) -> Result<(), TriageError> {
         let targets = |plan: &Plan| Vec::from_iter(plan.faults.iter().map(|it| it.target.clone()));
-        let [failures, _] = duel.failures();
-        let alike = failures.iter().map(|it| it.0).filter(|it| targets(it) == targets(duel.plan()));
+        let alike = duel.against_the_change().filter(|it| targets(it) == targets(duel.plan()));
         let parents = [duel.plan()].into_iter().chain(alike.filter(|&it| it != duel.plan()));
         let mut plans = parents.cycle().zip(0..).map(|(parent, luck)| reroll(parent, luck));
         let (builds, own) = ([change.head, change.base], self.own);
@@ -136,7 +135,8 @@ impl Sweep {
             Ok::<_, TriageError>(failed)
         };
         let goes_on = |sweep: &Sweep, runs: usize, factor: usize| {
-            sweep.failures_at(own)[HEAD] < factor * OWN_FAILURES_ENOUGH
+            let alone = sweep.passes.iter().filter(|[head, base]| head[own] && !base[own]);
+            alone.count() < factor * OWN_FAILURES_ENOUGH
                 && runs < factor * RUNS_MAX
                 && events.get() < factor as u64 * EVENTS_MAX
         };
@@ -214,10 +214,14 @@ impl Sweep {
         matches!(self.places[0], Place::Calls(..))
     }
 
-    /// Those at which the base has failed over twice as often as at the plan's own.
+    /// Those at which the base has failed twice as often as at the plan's own, or surely more often.
     fn places_of_base(&self) -> impl Iterator<Item = usize> {
         let failures = |place| self.failures_at(place)[BASE];
-        (0..self.places.len()).filter(move |&it| failures(it) > 2 * failures(self.own))
+        (0..self.places.len()).filter(move |&place| {
+            let more =
+                |[_, base]: &[Vec<bool>; 2]| i64::from(base[place]) - i64::from(base[self.own]);
+            failures(place) > 2 * failures(self.own) || is_positive(self.passes.iter().map(more))
+        })
     }
 
     fn failures_at(&self, place: usize) -> [usize; 2] {

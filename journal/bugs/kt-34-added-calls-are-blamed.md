@@ -1,0 +1,19 @@
+# KT-34: an edit that added disk calls was blamed
+
+Found by the outside check of the tester.
+
+## How it showed
+
+The service of `reprise init`, without its sync of the directory, and an edit that repeats another sync: `introduced` in 2 gates of 24.
+
+## Cause
+
+The fault waited for a call that only the change makes. Other counts fail on both builds, so nothing cleared it.
+
+## Fix
+
+Neighbouring counts are one window, which may move or grow. IDSRESULT
+
+## Test
+
+`driver/tests/triage/origin.rs`: `an_edit_that_adds_calls_within_an_old_bugs_window_is_not_blamed`.
