@@ -10,9 +10,9 @@ A correct system failed every seed with "printed more than 1024 KiB".
 
 One event could print only a 64th of the limit, so that a loop that prints would not be a hang on slow machines.
 
-## A fix that was undone
+## Fix
 
-The lower limit ends only a handler that has also nearly used up its counted work. An endless loop keeps its symptom.
+The lower limit ends only a handler that has also nearly used up its counted work. An endless loop keeps its symptom. The shrinker treats it as a runaway, with a 64th of the output among its tight limits.
 
 ## Other options
 
@@ -20,8 +20,8 @@ We first removed the lower limit. Under a test's smaller limit on work, a loop t
 
 ## Cost
 
-An endless loop that prints ran up to 64 times as long, and shrinking one overran the 400 s of `a_crash_or_a_hang_shrinks_and_replays_like_any_failure`. So the fix was undone. Next, try a lower limit on output among the shrinker's tight limits.
+An endless loop that prints ran up to 64 times as long, and shrinking one overran the 400 s of `a_crash_or_a_hang_shrinks_and_replays_like_any_failure`. So the first fix, which lacked the tight limit, was undone.
 
 ## Test
 
-`known_issue_one_handler_may_not_print_2_mb` in `reprise/driver/tests/supervision/os_shim.rs`.
+`one_handler_may_print_2_mb` in `reprise/driver/tests/supervision/os_shim.rs`.

@@ -174,7 +174,7 @@ pub const AT_ONCE: &str = "\nat once";
 pub struct Limits {
     /// Live heap bytes. They are counted as requested, so the limit is the same on every machine.
     pub memory_bytes: u64,
-    /// Bytes written to standard output and standard error. One handler may use a 64th of them.
+    /// Bytes written to standard output and standard error.
     pub output_bytes: u64,
     /// The work of one handler, as the CPU time that ordinary code would need for it.
     pub handler_cpu_ms: u64,

@@ -1,5 +1,5 @@
 //! What a process's code does after the process has died: the rest of a killed handler, and its
-//! destructors. None of that runs on a real host, so a panic in it is no failure.
+//! destructors. None of that runs on a real host, so a panic or a trapped call in it is no failure.
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -16,15 +16,15 @@ thread_local! {
     static RUNNING: Cell<Code> = const { Cell::new(Code::Ours) };
 }
 
-/// Runs some of a process's code. Gives `None` if that died, and then unwound.
+/// Runs some of a process's code. Gives `None` if that died, and then did not return.
 #[inline]
 pub(crate) fn run<T>(code: impl FnOnce() -> T) -> Option<T> {
     RUNNING.set(Code::OfTheLiving);
-    let result = catch_unwind(AssertUnwindSafe(code));
+    let result = crate::build::with_escape(|| catch_unwind(AssertUnwindSafe(code)));
     match (result, RUNNING.replace(Code::Ours)) {
-        (Ok(output), _) => Some(output),
-        (Err(_), Code::OfTheDead) => None,
-        (Err(panic), _) => resume_unwind(panic),
+        (Some(Ok(output)), _) => Some(output),
+        (None, _) | (Some(Err(_)), Code::OfTheDead) => None,
+        (Some(Err(panic)), _) => resume_unwind(panic),
     }
 }
 
@@ -45,7 +45,11 @@ pub(crate) fn note_death() {
 
 /// Whether a panic now would be caught by [`run`].
 pub(crate) fn ignores_panics() -> bool {
-    cfg!(panic = "unwind") && RUNNING.get() == Code::OfTheDead
+    cfg!(panic = "unwind") && is_dead_code()
+}
+
+pub(crate) fn is_dead_code() -> bool {
+    RUNNING.get() == Code::OfTheDead
 }
 
 /// Leaves the whole run, if that can be done.

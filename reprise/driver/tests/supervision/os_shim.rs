@@ -153,10 +153,14 @@ fn a_panic_after_a_node_exits_is_no_crash() {
 }
 
 #[test]
-#[should_panic(expected = "dead code is blamed")]
-fn known_issue_a_forbidden_call_after_a_node_exits_is_a_finding() {
-    let failure = failure_of(&mut runner(&ANSWERED), "go_on_after_exit");
-    assert!(failure.is_none_or(|it| it.property != "exit"), "dead code is blamed");
+fn a_forbidden_call_after_a_node_exits_is_no_finding() {
+    let mut runner = runner(&ANSWERED);
+    let mut property = |switch| failure_of(&mut runner, switch).map(|it| it.property);
+    let of_the_exit = property("panic_after_exit");
+    for switch in ["go_on_after_exit", "trap_after_exit"] {
+        assert_eq!(property(switch), of_the_exit, "{switch}");
+    }
+    assert_eq!(property("die_by_exit").as_deref(), Some("exit"));
 }
 
 #[test]
@@ -168,14 +172,12 @@ fn memory_that_the_machine_refuses_is_no_bug() {
 }
 
 #[test]
-#[should_panic(expected = "a constant table is called a leak")]
-fn known_issue_a_lazy_table_changes_the_order_of_later_hash_maps() {
+fn a_lazy_table_does_not_change_the_order_of_later_hash_maps() {
     let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_table");
     assert_eq!(failure, None, "a constant table is called a leak");
 }
 
 #[test]
-#[should_panic(expected = "printed more than 1024 KiB")]
-fn known_issue_one_handler_may_not_print_2_mb() {
+fn one_handler_may_print_2_mb() {
     assert_eq!(failure_of(&mut Runner::new(&ANSWERED), "print_2_mb"), None);
 }

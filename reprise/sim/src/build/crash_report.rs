@@ -54,10 +54,17 @@ pub fn die_spinning() -> ! {
 }
 
 /// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
-/// from the allocator, so it neither allocates nor takes a lock.
+/// from the allocator, so it neither allocates nor takes a lock. If the cause is a call that a dead
+/// process's code has made, only that code ends.
 #[cold]
 #[inline(never)]
 pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
+    let is_own_call =
+        matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal | Cause::Blocked);
+    // A panic that was left half way would never end.
+    if is_own_call && crate::afterlife::is_dead_code() && !std::thread::panicking() {
+        sys::escape();
+    }
     // The watchdog stays on, in case walking a damaged stack never ends.
     ARMED.set(false);
     sys::allow_memory(None);

@@ -30,6 +30,7 @@ pub use coverage::Guests;
 pub(crate) use serve::patches;
 pub use serve::run_supervised;
 pub use sys::Allocator;
+pub(crate) use sys::with_escape;
 pub(crate) use watchdog::{allow_resident_bytes, note_long_computation, run_out_of_memory};
 
 /// Defines the `main` of a simulation's binary: `reprise::main!(MySystem);`.

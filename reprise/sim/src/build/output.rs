@@ -2,13 +2,13 @@
 //! crash report.
 
 use crate::build::crash_report::die;
-use crate::build::watchdog;
+use crate::build::{sys, watchdog};
 use reprise_plan::protocol::Cause;
 use std::cell::RefCell;
 
 const TAIL_BYTES: usize = 512;
-/// One handler may print only this fraction of the limit. An endless loop of small writes then
-/// always fails for its output, instead of failing as a hang on slower machines.
+/// A handler that has printed this fraction of the limit, and still prints when its work is nearly used
+/// up, is an endless loop of small writes. It fails for its output, and not as a hang.
 const HANDLER_SHARE: u64 = 64;
 
 struct Output {
@@ -44,10 +44,13 @@ pub fn absorb(bytes: &[u8]) {
             output.handler = (watchdog::progress(), output.written);
         }
         output.written += bytes.len() as u64;
-        let in_handler = (output.written - output.handler.1, output.limit / HANDLER_SHARE);
-        [(output.written, output.limit), in_handler].into_iter().find(|(used, limit)| used > limit)
+        let share = output.limit / HANDLER_SHARE;
+        let is_flood = output.written - output.handler.1 > share;
+        let must_end = output.written > output.limit || (is_flood && sys::is_short_of_work());
+        // A loop has one symptom, whichever of the two ends it.
+        must_end.then_some(if is_flood { share } else { output.limit })
     });
-    if let Some((_, limit)) = passed_limit {
+    if let Some(limit) = passed_limit {
         die(Cause::Output, format_args!("printed more than {} KiB", limit >> 10));
     }
 }
@@ -58,4 +61,11 @@ pub fn with_tail(read: impl FnOnce(&[u8])) {
         // A signal interrupted `absorb`.
         Err(_) => read(&[]),
     });
+}
+
+#[test]
+fn one_handler_may_print_all_that_a_run_may() {
+    allow(2 << 20);
+    absorb(&vec![b'x'; 2 << 20]);
+    with_tail(|tail| assert_eq!(tail, [b'x'; TAIL_BYTES]));
 }

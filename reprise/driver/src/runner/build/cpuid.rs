@@ -14,8 +14,8 @@ const STUBS: &str = "reprise_cpuid_stubs";
 
 const CPUID: [u8; 2] = [0x0f, 0xa2];
 const CALL: u8 = 0xe8;
-const JUMP: u8 = 0xe9;
-const JUMP_BYTES: usize = 5;
+pub const JUMP: u8 = 0xe9;
+pub const JUMP_BYTES: usize = 5;
 const BREAKPOINT: u8 = 0xcc;
 /// `lea rsp, [rsp - 128]`, since a function may keep values just below its stack pointer.
 const SKIP_RED_ZONE: [u8; 5] = [0x48, 0x8d, 0x64, 0x24, 0x80];
@@ -49,13 +49,17 @@ pub fn replace(executable: &mut [u8], functions: &[Function]) -> Result<(), Buil
                      processor; leave that code out of the simulation"
                 ))
             })?;
-            let place = &mut code[(moved[0].ip() - function.address) as usize..][..length(moved)];
-            place.fill(BREAKPOINT);
-            place[..JUMP_BYTES].copy_from_slice(&branch(JUMP, moved[0].ip(), start));
+            divert(&mut code[(moved[0].ip() - function.address) as usize..], moved, start);
         }
     }
     executable[room.bytes.clone()][..stubs.len()].copy_from_slice(&stubs);
     Ok(())
+}
+
+/// Replaces the instructions with which `code` begins by a jump.
+pub fn divert(code: &mut [u8], moved: &[Instruction], to: u64) {
+    code[..length(moved)].fill(BREAKPOINT);
+    code[..JUMP_BYTES].copy_from_slice(&branch(JUMP, moved[0].ip(), to));
 }
 
 fn is_cpuid(instruction: &Instruction) -> bool {
@@ -68,7 +72,11 @@ fn length(instructions: &[Instruction]) -> usize {
 
 /// Enough instructions around `site` to make room for a jump, none of them before `first`. Only the
 /// first of them may be the target of a branch.
-fn with_neighbours(function: &[Instruction], site: usize, first: usize) -> Option<Range<usize>> {
+pub fn with_neighbours(
+    function: &[Instruction],
+    site: usize,
+    first: usize,
+) -> Option<Range<usize>> {
     let follows_only = |at: usize| {
         let [before, this] = [at - 1, at].map(|at| &function[at]);
         matches!(before.flow_control(), FlowControl::Next | FlowControl::ConditionalBranch)
@@ -92,7 +100,7 @@ fn with_neighbours(function: &[Instruction], site: usize, first: usize) -> Optio
 }
 
 /// The code that takes the place of `moved`, for the address `start`.
-fn stub(moved: &[Instruction], start: u64, answer: u64) -> Option<Vec<u8>> {
+pub fn stub(moved: &[Instruction], start: u64, answer: u64) -> Option<Vec<u8>> {
     let mut stub = Vec::new();
     let here = |stub: &[u8]| start + stub.len() as u64;
     for mut instruction in moved.iter().copied() {
@@ -111,7 +119,7 @@ fn stub(moved: &[Instruction], start: u64, answer: u64) -> Option<Vec<u8>> {
     Some(stub)
 }
 
-fn branch(opcode: u8, from: u64, to: u64) -> [u8; JUMP_BYTES] {
+pub fn branch(opcode: u8, from: u64, to: u64) -> [u8; JUMP_BYTES] {
     let [a, b, c, d] = (to.wrapping_sub(from + JUMP_BYTES as u64) as u32).to_le_bytes();
     [opcode, a, b, c, d]
 }

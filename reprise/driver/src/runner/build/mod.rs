@@ -11,6 +11,7 @@ mod functions;
 mod generators;
 mod git;
 mod id;
+mod once;
 mod patch;
 mod patch_check;
 mod patched;

@@ -175,12 +175,13 @@ impl Runner {
         self.run_each(&seeds, jobs).into_iter().filter_map(|run| run.ok()?.outcome).collect()
     }
 
-    /// As [`Runner::run`], with a fraction of the memory, CPU time and events. It shows early which
+    /// As [`Runner::run`], with a fraction of the memory, output, CPU time and events. It shows early which
     /// runs are running away, and proves nothing.
     pub fn run_with_tight_limits(&mut self, input: &Input<'_>) -> Result<Run, RunError> {
         let real = self.limits;
         self.limits = Limits {
             memory_bytes: real.memory_bytes / 8,
+            output_bytes: real.output_bytes / 64,
             handler_cpu_ms: real.handler_cpu_ms / 25,
             events_percent: real.events_percent / 8,
             ..real

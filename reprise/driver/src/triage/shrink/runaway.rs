@@ -1,4 +1,4 @@
-//! Runaway failures: hangs and runs out of memory, each of which takes seconds to reach its limit.
+//! Runaway failures: hangs, and runs that hold or print too much, each of which takes seconds to reach its limit.
 //!
 //! They are shrunk under much tighter limits. Going over those proves nothing, so the result is the
 //! smallest plan on the way that also goes over the real limits.
@@ -14,6 +14,6 @@ pub(crate) fn is_runaway(failure_type: &FailureType) -> bool {
 pub(super) fn is_growth(failure_type: &FailureType) -> bool {
     matches!(
         (failure_type.kind, failure_type.property.as_str()),
-        (FailureKind::Hang, "event_storm") | (FailureKind::Crash, "memory")
+        (FailureKind::Hang, "event_storm") | (FailureKind::Crash, "memory" | "output")
     )
 }

@@ -49,6 +49,12 @@ pub fn count_from_zero() {
     COUNTER.store(-LIMIT.load(Relaxed), Relaxed);
 }
 
+/// Whether work is being counted, and only a sixteenth of the limit is left.
+pub fn is_short_of_work() -> bool {
+    let limit = LIMIT.load(Relaxed);
+    limit > 0 && COUNTER.load(Relaxed) > -limit / 16
+}
+
 // SAFETY: the signal's handler goes on at the `ret`, or at a copy of it.
 #[unsafe(naked)]
 extern "C" fn enter() {

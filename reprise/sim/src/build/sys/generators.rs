@@ -22,6 +22,7 @@ struct Generator {
     start: *mut u8,
     initial: Box<[u8]>,
     thread_local: bool,
+    is_hash_keys: bool,
     /// What the thread would have called at its end.
     destructor: Cell<Option<(Destructor, *mut c_void)>>,
 }
@@ -42,10 +43,38 @@ pub fn find_generators() {
         let start = (base + offset) as *mut u8;
         // SAFETY: the driver took this span from the symbol table.
         let initial = unsafe { std::slice::from_raw_parts(start, size as usize) }.into();
-        Generator { start, initial, thread_local, destructor: Cell::new(None) }
+        Generator { start, initial, thread_local, is_hash_keys: false, destructor: Cell::new(None) }
     };
-    let variables = Variable::from_table(&table);
-    GENERATORS.set(variables.map(|all| &*Vec::from_iter(all.into_iter().map(locate)).leak()));
+    let Some(variables) = Variable::from_table(&table) else { return };
+    let generators = Vec::from_iter(variables.into_iter().map(locate)).leak();
+    #[expect(clippy::disallowed_types, reason = "only to see which variable this changes")]
+    std::hint::black_box(std::hash::RandomState::new());
+    generators.iter_mut().for_each(|it| it.is_hash_keys = it.read() != it.initial);
+    GENERATORS.set(Some(generators));
+    renew_generators(Scope::Handler);
+    super::once::link();
+}
+
+impl Generator {
+    fn read(&self) -> Box<[u8]> {
+        // SAFETY: the driver took this span from the symbol table.
+        unsafe { std::slice::from_raw_parts(self.start, self.initial.len()) }.into()
+    }
+}
+
+/// Runs `code`, after which the next hash map gets the keys that it would have got without it.
+pub(super) fn keeping_hash_keys(code: impl FnOnce()) {
+    let mut generators = GENERATORS.get().unwrap_or_default().iter();
+    let Some(keys) = generators.find(|it| it.is_hash_keys) else { return code() };
+    // The allocator may be what is being initialised.
+    let mut saved = [0; 64];
+    let saved = &mut saved[..keys.initial.len()];
+    // SAFETY: the keys are plain numbers in a `Cell`.
+    unsafe {
+        keys.start.copy_to(saved.as_mut_ptr(), saved.len());
+        code();
+        keys.start.copy_from(saved.as_ptr(), saved.len());
+    }
 }
 
 pub fn knows_generators() -> bool {

@@ -13,9 +13,11 @@ mod allocator;
 mod arena;
 mod c_heap;
 mod counter;
+mod escape;
 mod generators;
 mod image;
 mod loop_search;
+mod once;
 mod process;
 mod processor;
 mod shimmed;
@@ -28,7 +30,8 @@ pub use allocator::{
     keep_freed_memory, prefer_huge_pages, prefetch, stop_filling_blocks, trial_allocations,
     vary_heap,
 };
-pub use counter::{begin_counting, count_from_zero};
+pub use counter::{begin_counting, count_from_zero, is_short_of_work};
+pub use escape::{escape, with_escape};
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
 pub use loop_search::{end_search_for_loop, is_searching_for_loop, take_search_steps};
