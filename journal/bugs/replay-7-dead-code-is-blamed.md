@@ -10,7 +10,7 @@ The simulator lets a dead process's handler run on, and drops its node, with the
 
 ## Fix
 `afterlife.rs` knows whose code is running. A panic in a dead process's code unwinds to the start of its handler or destructor, and is dropped.
-A trap cannot unwind, so it jumps there (`build/sys/escape.rs`), and what the frames between own is leaked.
+A trap cannot unwind, so it jumps there (`build/sys/escape.rs`), and what the frames between own is leaked. `process::exit` is left at its very start: the standard library aborts if it is called twice.
 
 At first `Host::exit` also left the handler by unwinding. The outside check of the fix showed that this blames correct nodes: it poisons a mutex that is held, trips guards in `Drop`, and aborts inside a C callback. It was undone.
 

@@ -35,6 +35,14 @@ pub fn catch_panics() {
     }));
 }
 
+/// Does not return if the running code is that of a process which has died.
+pub fn leave_dead_code() {
+    // A panic that was left half way would never end.
+    if crate::afterlife::is_dead_code() && !std::thread::panicking() {
+        sys::escape();
+    }
+}
+
 /// Tells the driver where a trial stopped, and exits. The allocator may call it.
 #[cold]
 pub fn end_trial() -> ! {
@@ -59,11 +67,8 @@ pub fn die_spinning() -> ! {
 #[cold]
 #[inline(never)]
 pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
-    let is_own_call =
-        matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal | Cause::Blocked);
-    // A panic that was left half way would never end.
-    if is_own_call && crate::afterlife::is_dead_code() && !std::thread::panicking() {
-        sys::escape();
+    if matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal | Cause::Blocked) {
+        leave_dead_code();
     }
     // The watchdog stays on, in case walking a damaged stack never ends.
     ARMED.set(false);

@@ -149,7 +149,7 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
     }
     let functions = functions::to_rewrite(&executable);
     cpuid::replace(&mut executable, &functions)?;
-    super::once::wrap(&mut executable, &functions);
+    super::diverted::wrap(&mut executable, &functions);
     // Those may have moved one of these into a stub, which is among the functions too.
     unportable::trap(&mut executable, &functions);
     generators::record(&mut executable, &workspace.generators)?;

@@ -52,7 +52,7 @@ pub fn find_generators() {
     generators.iter_mut().for_each(|it| it.is_hash_keys = it.read() != it.initial);
     GENERATORS.set(Some(generators));
     renew_generators(Scope::Handler);
-    super::once::link();
+    super::diverted::link();
 }
 
 impl Generator {

@@ -1,24 +1,27 @@
-//! Sends the first use of each lazy value through the build, which says why in its own `once.rs`.
+//! Sends calls of some library functions to the build's wrappers, which say why in its own `diverted.rs`.
 
 use super::cpuid::{JUMP, JUMP_BYTES, branch, divert, stub, with_neighbours};
 use super::functions::Function;
 use iced_x86::Instruction;
 
-const WRAPPER: &str = "reprise_once";
-const STUBS: &str = "reprise_once_stubs";
+const STUBS: &str = "reprise_diverted_stubs";
 
-/// The functions that run initialisers. None is generic or inlined. `lazy_static` uses the first.
-const INITIALISERS: [&str; 2] =
-    ["std::sys::sync::once::futex::Once::call", "once_cell::imp::initialize_or_wait"];
+/// Each function, and its wrapper. None is generic or inlined.
+const WRAPPERS: [(&str, &str); 3] = [
+    ("std::sys::sync::once::futex::Once::call", "reprise_once"),
+    ("once_cell::imp::initialize_or_wait", "reprise_once"),
+    ("std::process::exit", "reprise_exit"),
+];
 
 /// `lea r9, [rip + 5]`: the sixth argument is the code after the next jump.
 const PASS_REST: [u8; 7] = [0x4c, 0x8d, 0x0d, JUMP_BYTES as u8, 0, 0, 0];
 
 pub fn wrap(executable: &mut [u8], functions: &[Function]) {
     let named = |name| functions.iter().find(|function| function.name == name);
-    let (Some(wrapper), Some(room)) = (named(WRAPPER), named(STUBS)) else { return };
+    let Some(room) = named(STUBS) else { return };
     let mut stubs = Vec::new();
-    for function in functions.iter().filter(|it| it.name.contains("once") && initialises(it)) {
+    for (function, wrapper) in functions.iter().filter_map(|it| Some((it, named(wrapper_of(it)?)?)))
+    {
         let instructions: Vec<Instruction> = function.decode(executable).into_iter().collect();
         let start = room.address + stubs.len() as u64;
         let jump = start + PASS_REST.len() as u64;
@@ -34,7 +37,12 @@ pub fn wrap(executable: &mut [u8], functions: &[Function]) {
     executable[room.bytes.clone()][..stubs.len()].copy_from_slice(&stubs);
 }
 
-fn initialises(function: &Function) -> bool {
-    let name = addr2line::demangle_auto(function.name.as_str().into(), None);
-    INITIALISERS.contains(&&*name.replace(['<', '>'], ""))
+fn wrapper_of(function: &Function) -> Option<&'static str> {
+    let is_it = |path: &str| {
+        // Demangling every name would take longer than all the rest.
+        path.rsplit("::").take(2).all(|part| function.name.contains(part))
+            && addr2line::demangle_auto(function.name.as_str().into(), None).replace(['<', '>'], "")
+                == path
+    };
+    WRAPPERS.into_iter().find(|(path, _)| is_it(path)).map(|(_, wrapper)| wrapper)
 }
