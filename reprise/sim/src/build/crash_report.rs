@@ -35,6 +35,14 @@ pub fn catch_panics() {
     }));
 }
 
+/// Does not return if the running code is that of a process which has died.
+pub fn leave_dead_code() {
+    // A panic that was left half way would never end.
+    if crate::afterlife::is_dead_code() && !std::thread::panicking() {
+        sys::escape();
+    }
+}
+
 /// Tells the driver where a trial stopped, and exits. The allocator may call it.
 #[cold]
 pub fn end_trial() -> ! {
@@ -54,10 +62,14 @@ pub fn die_spinning() -> ! {
 }
 
 /// Tells the driver why the run ends here, and exits. It may be called from a signal handler or
-/// from the allocator, so it neither allocates nor takes a lock.
+/// from the allocator, so it neither allocates nor takes a lock. If the cause is a call that a dead
+/// process's code has made, only that code ends.
 #[cold]
 #[inline(never)]
 pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
+    if matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal | Cause::Blocked) {
+        leave_dead_code();
+    }
     // The watchdog stays on, in case walking a damaged stack never ends.
     ARMED.set(false);
     sys::allow_memory(None);
