@@ -12,7 +12,8 @@ The fault waited for a call that only the change makes. Other counts fail on bot
 
 ## Fix
 
-Neighbouring counts are one window, which may move or grow. IDSRESULT
+Neighbouring counts are one window, which may move or grow. That edit then passed 35 gates of 35, and a twin failed 8 of 8.
+Our first version left 9 of 40 undecided. It wanted the base to fail twice as often at another count, but past the window's end the crash often comes in the next request.
 
 ## Test
 

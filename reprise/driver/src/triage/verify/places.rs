@@ -149,7 +149,9 @@ impl Sweep {
                 .push([failing(self, HEAD, &plan, &[own])?, failing(self, BASE, &plan, &live)?]);
             tried.push(plan);
         }
-        if self.places_of_base().next().is_none() {
+        // Past its end, a window of calls may give way to the next, which makes its edge faint.
+        let is_faint = self.counts_calls() && self.failures_at(own)[BASE] > 0;
+        if !is_faint && self.places_of_base().next().is_none() {
             return Ok(());
         }
         for (pass, plan) in tried.iter().enumerate() {
