@@ -3,7 +3,7 @@
 //! Each holds it for milliseconds, unless it is paused meanwhile. So a process puts off a pause until
 //! it holds none, and one that waits can still be interrupted.
 
-use super::holder::holder_of;
+use super::holder::{holder_of, let_finish_saving};
 use crate::Error;
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -14,6 +14,8 @@ use std::time::{Duration, Instant};
 pub(super) const TIMEOUT: Duration = Duration::from_secs(120);
 /// The same after an interruption, which leaves time to save the last results.
 const TIMEOUT_IF_INTERRUPTED: Duration = Duration::from_secs(5);
+/// How often a process that waits looks whether the holder is frozen.
+const LOOK_EVERY: Duration = Duration::from_secs(4);
 const RETRY_EVERY: Duration = Duration::from_millis(3);
 
 /// Shared by the threads that hold such a lock.
@@ -38,7 +40,7 @@ pub(super) fn wait_for_turn<Lock>(
     mut try_lock: impl FnMut() -> Result<Option<Lock>, Error>,
 ) -> Result<Turn<Lock>, Error> {
     // Only the waits are counted, and not a pause of this process.
-    let mut waited = Duration::ZERO;
+    let (mut waited, mut next_look) = (Duration::ZERO, LOOK_EVERY);
     loop {
         let holder = HOLDERS.read().unwrap_or_else(PoisonError::into_inner);
         let began = Instant::now();
@@ -47,6 +49,10 @@ pub(super) fn wait_for_turn<Lock>(
         }
         std::thread::sleep(RETRY_EVERY);
         waited += began.elapsed();
+        if waited > next_look {
+            next_look += LOOK_EVERY;
+            let_finish_saving(file);
+        }
         let is_interrupted = interrupted.load(Ordering::Relaxed);
         if waited > if is_interrupted { TIMEOUT_IF_INTERRUPTED } else { TIMEOUT } {
             return Err(Error::Locked(holder_of(file)));

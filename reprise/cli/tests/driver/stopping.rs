@@ -136,13 +136,11 @@ fn with_slow_saves() -> Workdir {
 }
 
 #[test]
-fn a_hunt_that_is_frozen_inside_a_save_is_named_by_another_and_stays_frozen() {
+fn a_hunt_that_is_frozen_inside_a_save_lets_another_go_on_and_stays_frozen() {
     let workdir = with_slow_saves();
     let hunt = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1 --json");
     wait_for_progress(&workdir, 0);
     let id = hunt.0.as_ref().unwrap().id();
-    let other = workdir.start("hunt --build CLEAN --seeds 0..1000000000 --jobs 1 --json");
-    wait_until(|| workdir.json(0, "campaigns")["campaigns"][1]["seeds_checked"].as_u64() > Some(0));
     let read = |file: &str| std::fs::read_to_string(file).unwrap();
     let is_paused = || read(&format!("/proc/{id}/status")).contains("(stopped)");
     // SQLite's writer locks this byte.
@@ -155,13 +153,10 @@ fn a_hunt_that_is_frozen_inside_a_save_is_named_by_another_and_stays_frozen() {
         wait_until(is_paused);
         is_saving()
     });
-    // That shortens its timeout.
-    other.signal(SIGINT);
-    let error = other.finish().json(2)["error"].take();
-    assert!(text(&error).contains(&format!("process {id} (reprise)")), "{error}");
-    assert!(is_paused() && is_saving());
-    hunt.signal(SIGCONT);
-    workdir.json(0, "hunt --build CLEAN --blind --seeds 0..10 --jobs 1");
+    let other = workdir.json(0, "hunt --build CLEAN --blind --seeds 0..10 --jobs 1");
+    assert_eq!(other["seeds_checked"], 10);
+    wait_until(is_paused);
+    assert!(!is_saving());
 }
 
 #[test]
