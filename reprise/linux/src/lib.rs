@@ -26,6 +26,7 @@ mod slab;
 mod sys;
 
 pub use image::Image;
+pub use io::SDK_OUTPUTS;
 pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
 pub use kernel::{User, interpreter_of};
 pub use loader::{Dependencies, LoadError, dependencies, rewrite};

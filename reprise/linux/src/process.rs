@@ -67,6 +67,11 @@ impl Process {
         self.0.describe()
     }
 
+    /// What it has written of an SDK's record that it has not ended.
+    pub fn unfinished_record(&self) -> String {
+        self.0.unfinished_record()
+    }
+
     /// What each thread waits for, in the order of [`Process::stacks`].
     pub fn waits(&self) -> Vec<String> {
         self.0.threads.iter().map(|(thread, _)| self.0.describe_wait(thread)).collect()

@@ -133,7 +133,7 @@ pub enum Stream {
     Stdout,
     /// Standard error.
     Stderr,
-    /// `/dev/antithesis`, where an Antithesis SDK writes its assertions.
+    /// Wherever an Antithesis SDK writes its assertions. Each record counts as a line.
     Sdk,
     /// Either output of a [spawned](crate::Spawn) command that is kept out of the log.
     Captured,

@@ -63,6 +63,12 @@ pub struct Pending {
     pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
 
+impl Pending {
+    pub fn living(&self) -> impl Iterator<Item = (NodeId, Rc<RefCell<Process>>)> {
+        self.processes.iter().filter_map(|(&on, it)| Some((on, it.upgrade()?)))
+    }
+}
+
 pub struct ProgramNode {
     node: NodeId,
     /// `None` once a client program has finished.

@@ -1,5 +1,7 @@
 //! What every machine has for talking to the tester, under our names and those of Antithesis.
 
+use std::collections::BTreeMap;
+
 const STOP_FAULTS: &str = "/usr/lib/reprise/stop-faults";
 
 pub const FILES: [(&str, &[u8]); 2] = [
@@ -7,7 +9,7 @@ pub const FILES: [(&str, &[u8]); 2] = [
     ("/usr/lib/libvoidstar.so", reprise_linux::SDK_LIBRARY),
 ];
 
-pub const VARIABLES: [(&str, &str); 4] = [
+const VARIABLES: [(&str, &str); 4] = [
     ("REPRISE_STOP_FAULTS", STOP_FAULTS),
     ("ANTITHESIS_STOP_FAULTS", STOP_FAULTS),
     // An SDK that cannot load the library writes to this device, and a program with no SDK to
@@ -15,3 +17,15 @@ pub const VARIABLES: [(&str, &str); 4] = [
     ("ANTITHESIS_SDK_LOCAL_OUTPUT", "/dev/antithesis"),
     ("ANTITHESIS_OUTPUT_DIR", "/tmp"),
 ];
+
+/// A system may name its own files for assertions, and the kernel then reads those. Any other value
+/// of its own is meant for running without a tester, and would hide assertions or let faults go on.
+pub fn add_variables(environment: &mut BTreeMap<String, String>) {
+    for (name, value) in VARIABLES {
+        let is_output = reprise_linux::SDK_OUTPUTS.iter().any(|it| it.0 == name);
+        let names_file = |own: &String| is_output && !["", "/dev/null"].contains(&own.as_str());
+        if !environment.get(name).is_some_and(names_file) {
+            environment.insert(name.into(), value.into());
+        }
+    }
+}

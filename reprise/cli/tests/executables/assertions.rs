@@ -91,3 +91,67 @@ fn junit_and_a_farm_agree_on_whether_an_assertion_was_hit() {
         }
     }
 }
+
+/// A record of an `always` with these further fields.
+fn record(condition: bool, more: &str) -> String {
+    let fields = r#""assert_type":"always","message":"it adds up","must_hit":true,"hit":true"#;
+    format!(r#"{{"antithesis_assert":{{{fields},"condition":{condition}{more}}}}}"#)
+}
+
+#[track_caller]
+fn violation(keys: &str, script: &str, status: i32) -> serde_json::Value {
+    let workdir = system("", ":", script);
+    let file = workdir.read("reprise.toml").replace("[profile]", &format!("{keys}\n[profile]"));
+    workdir.write("reprise.toml", &file);
+    run(&workdir, status, "replay 1")["violation"].clone()
+}
+
+#[test]
+fn assertions_are_read_wherever_the_sdks_variables_lead() {
+    let (file, folder) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "ANTITHESIS_OUTPUT_DIR");
+    for (keys, script) in [
+        (format!("env.{folder} = '/out'"), format!("mkdir /out; echo $R >${folder}/sdk.jsonl")),
+        (format!("env.{file} = 'own.json'"), format!("echo $R >${file}")),
+        (format!("env.{file} = '/dev/null'"), format!("echo $R >${file}")),
+        (format!("env.{file} = '/dev/stdout'"), format!("echo $R >${file}")),
+        (String::new(), format!("{file}=/data/own sh -c 'echo $R >${file}'")),
+    ] {
+        let keys = format!("{keys}\nenv.R = '{}'", record(false, ""));
+        assert_eq!(violation(&keys, &script, 1)["property"], "it adds up", "{script}");
+    }
+}
+
+#[test]
+fn a_record_needs_no_line_end_and_an_unfinished_one_hides_no_failure() {
+    let [sound, broken] = [true, false].map(|it| record(it, r#","details":"\"}}\\""#));
+    let found = violation("", &format!("printf %s '{sound}{broken}'"), 1);
+    assert_eq!(found["property"], "it adds up");
+    violation("", &format!("printf %s '{}'; exit", &sound[..sound.len() - 1]), 0);
+    let unfinished = format!("printf %s '{}'", &broken[..broken.len() - 1]);
+    assert_eq!(violation("", &format!("{unfinished}; exit"), 2)["symptom"], "malformed assertion");
+    let refusal = run(&system("", &unfinished, ":"), 2, "build");
+    assert!(text(&refusal["error"]).contains("cannot be read"), "{refusal}");
+}
+
+#[test]
+fn nothing_that_is_only_quoted_keeps_an_assertion_from_being_judged() {
+    let deep = format!("{}{}", "[".repeat(200), "]".repeat(200));
+    let more = format!(r#","location":null,"details":["\udcff\ud83d\ude00{}",1e999,{deep}]"#, '\t');
+    violation("", &format!("printf '%s\\n' '{}'", record(true, &more)), 0);
+    violation(
+        "",
+        &format!("printf '%s\\n' '{}'", record(false, &more).replace("up", r"\udcff")),
+        1,
+    );
+    violation("", &format!("printf '{}\\n'", record(false, r#","details":"%2000000s""#)), 1);
+    let named = record(false, "").replace("it adds up", "unsupported");
+    assert_eq!(violation("", &format!("echo '{named}'"), 1)["property"], "assertion unsupported");
+}
+
+#[test]
+fn short_runs_count_an_assertion_that_only_a_fault_brings_to_light() {
+    let [unmet, met] = [false, true].map(|it| line("sometimes", true, true, it));
+    let hunt = "hunt --guided --budget 1 --jobs 1";
+    assert!(text(&run(&system("", ":", &unmet), 2, hunt)["error"]).contains("`it adds up`"));
+    run(&system("", ":", &format!("{unmet}; {met}")), 0, hunt);
+}

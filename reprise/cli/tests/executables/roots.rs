@@ -207,3 +207,55 @@ fn a_bad_root_or_image_is_refused_with_the_place_and_the_remedy() {
         assert_refused(&workdir, description, naming);
     }
 }
+
+#[test]
+fn library_path_comes_first_however_and_whenever_a_library_is_loaded() {
+    for (name, when, status) in [
+        ("libz.so.1", "1", 1),
+        ("libz.so.1", "mkdir(\"started\", 0700)", 1),
+        ("libown.so", "mkdir(\"started\", 0700)", 1),
+        ("libz.so.1", "0", 0),
+    ] {
+        let workdir = Workdir::new();
+        shell(&workdir, "mkdir lib");
+        let library = ["-w", "-shared", "-fPIC", "-o", &format!("lib/{name}")];
+        crate::compile_source(&workdir, "void zlibVersion(void) { abort(); }", &library);
+        let source = format!(
+            "#include <dlfcn.h>
+            int main(void) {{
+                void *library = {when} ? dlopen(\"{name}\", RTLD_NOW) : 0;
+                if (library) ((void (*)(void))dlsym(library, \"zlibVersion\"))();
+                pause();
+            }}"
+        );
+        crate::compile_source(&workdir, &source, &["-w", "-o", "server"]);
+        let node = "library_path = ['lib']\n[[node]]\nprogram = './server'";
+        let crashes = "only_faults = ['crash']\nfaults.crash.every = '1s'";
+        workdir.write("reprise.toml", &format!("{node}{SHORT}{crashes}"));
+        run(&workdir, status, "replay 1");
+    }
+}
+
+#[test]
+fn a_layer_may_have_sparse_files_in_any_format() {
+    let workdir = with_base();
+    let formats = ["0.0", "0.1", "1.0"];
+    shell(
+        &workdir,
+        "cp /usr/bin/cmp base/bin; mkdir -p top/srv
+        for at in 0 70000 900000; do echo $at | dd of=base/whole bs=1 seek=$at; done
+        truncate -s 2M base/whole; tar -cf base.tar -C base .",
+    );
+    for it in formats {
+        let pack =
+            format!("tar --sparse --format=pax --sparse-version={it} -cf {it}.tar -C top srv/{it}");
+        shell(&workdir, &format!("cp --sparse=always base/whole top/srv/{it}; {pack}"));
+    }
+    let command = formats.map(|it| format!("cmp /whole /srv/{it} && ")).concat() + "exec store .";
+    make_images(
+        &workdir,
+        &["base.tar", "0.0.tar", "0.1.tar", "1.0.tar"],
+        json!({ "Cmd": ["sh", "-c", command] }),
+    );
+    build(&workdir, "[[node]]\nimage = 'oci.tar'");
+}

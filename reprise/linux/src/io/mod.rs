@@ -20,6 +20,7 @@ mod passing;
 mod paths;
 mod permissions;
 mod poll;
+mod sdk;
 mod shared_mappings;
 mod socket_options;
 mod sockets;
@@ -36,6 +37,7 @@ mod uring;
 pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
 pub(crate) use lookup::Last;
+pub use sdk::SDK_OUTPUTS;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use transfer::{Buffers, Transfer};
 pub(crate) use uring::Work;
@@ -130,6 +132,7 @@ pub(crate) struct Io {
     /// The unfinished line of each stream of output.
     lines: [Vec<u8>; 5],
     lines_begun_by: [Option<crate::kernel::ProcessId>; 5],
+    sdk: sdk::SdkOutput,
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.
@@ -171,6 +174,7 @@ impl Io {
 
             lines: Default::default(),
             lines_begun_by: Default::default(),
+            sdk: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,
             syncs: Slab::default(),

@@ -23,6 +23,9 @@ fn text_of(line: &[u8]) -> String {
 impl Running<'_> {
     pub(super) fn print(&mut self, stream: Stream, bytes: &[u8]) {
         self.hash(xxhash_rust::xxh3::xxh3_64(bytes));
+        if stream == Stream::Sdk {
+            return self.write_records(bytes);
+        }
         for piece in bytes.split_inclusive(|&byte| byte == b'\n') {
             if self.io.lines[stream as usize].is_empty() {
                 self.io.lines_begun_by[stream as usize] = Some(self.threads[self.current].process);
@@ -58,7 +61,7 @@ impl Running<'_> {
         }
     }
 
-    fn end_line(&mut self, stream: Stream, is_whole: bool) {
+    pub(super) fn end_line(&mut self, stream: Stream, is_whole: bool) {
         let line = &mut self.kernel.io.lines[stream as usize];
         let text = text_of(line);
         line.clear();

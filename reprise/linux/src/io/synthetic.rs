@@ -83,6 +83,7 @@ impl Kernel {
             "/dev" | "/proc" | "/proc/self" | "/proc/self/fd" | "/proc/self/task" => {
                 Synthetic::Directory
             }
+            _ if self.io.sdk.files.contains(path) => Synthetic::Device(Kind::Output(Stream::Sdk)),
             _ => match self.place(path).beneath {
                 Some((_, entry)) if entry.is_directory() => Synthetic::Directory,
                 Some((id, _)) => file(self.image.roots.contents(id).into(), Some(id)),

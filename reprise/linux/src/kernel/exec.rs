@@ -77,6 +77,7 @@ impl Running<'_> {
             preferences: Default::default(),
         });
         self.current_process = id;
+        self.note_sdk_files(&environment);
         self.open_standard_streams(match spawn {
             Some(Spawn { output: Some(stream), .. }) => [stream; 2],
             _ => [Stream::Stdout, Stream::Stderr],
@@ -156,6 +157,7 @@ impl Running<'_> {
         };
 
         (self.refused, self.missed_hint) = (None, None);
+        self.note_sdk_files(&environment);
         let (current, id) = (self.current, self.current_process);
         self.write_back_mappings();
         self.return_borrowed_stack(id);

@@ -1,7 +1,10 @@
 //! The common root, which machines have unless they name another. It is gathered from this
 //! machine: the programs, the libraries that they link, and what they use in the trial run.
 
-use super::installed::{Installed, directory_of, is_common, is_software, text_of, within};
+use super::installed::{
+    Installed, LIBRARY_DIRECTORIES, LOCAL_LIBRARIES, directory_of, is_common, is_software, text_of,
+    within,
+};
 use super::{PackError, local};
 use reprise_linux::{Branch, Dependencies, Tree, dependencies, interpreter_of};
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,17 +12,6 @@ use std::path::{Path, PathBuf};
 
 /// A project's own programs are in `/usr/bin`, so that comes first.
 pub const PATH: &str = "/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin:/bin:/sbin";
-/// A dynamic linker searches by itself those of these that its distribution uses.
-const LIBRARY_DIRECTORIES: [&str; 6] = [
-    "/lib/x86_64-linux-gnu",
-    "/usr/lib/x86_64-linux-gnu",
-    "/lib64",
-    "/usr/lib64",
-    "/lib",
-    "/usr/lib",
-];
-/// It knows this one only from its cache, which a build leaves out.
-const LOCAL_LIBRARIES: &str = "/usr/local/lib";
 /// A folder with one of these has its own path written in its files.
 const UNMOVABLE: [&str; 2] = ["conda-meta", "pyvenv.cfg"];
 /// How much may come along of the subfolders in which the trial run used nothing, for each folder.
@@ -30,7 +22,6 @@ const LISTED_BYTES_MAX: u64 = 256 << 10;
 pub struct Gatherer {
     /// The description's directory, from which relative paths start.
     base: PathBuf,
-    library_path: Vec<PathBuf>,
     pub installed: Installed,
     pub tree: Tree,
     /// The programs, and the libraries that they link, by their places.
@@ -52,9 +43,15 @@ impl Located {
     }
 }
 
+/// The directory that this machine's dynamic linker is sure to search.
+fn usual_libraries() -> &'static str {
+    let has_libc = |it: &&str| Path::new(it).join("libc.so.6").is_file();
+    LIBRARY_DIRECTORIES.into_iter().find(has_libc).unwrap_or(LIBRARY_DIRECTORIES[0])
+}
+
 impl Gatherer {
     pub fn new(base: &Path, library_path: &[String]) -> Result<Gatherer, PackError> {
-        let library_path = library_path.iter().map(|directory| base.join(directory)).collect();
+        let library_path = library_path.iter().map(|it| text_of(&base.join(it))).collect();
         let mut tree = Tree::default();
         for directory in
             ["/run/lock", "/var/cache", "/var/lib", "/var/log", "/var/spool", "/var/tmp"]
@@ -62,8 +59,9 @@ impl Gatherer {
             tree.directory(directory)?;
         }
         tree.put("/var/run", Branch::link(b"/run"))?;
-        let (installed, code, spare_code) = Default::default();
-        Ok(Gatherer { base: base.into(), library_path, installed, tree, code, spare_code })
+        let (homes, code, spare_code) = Default::default();
+        let installed = Installed { homes, library_path };
+        Ok(Gatherer { base: base.into(), installed, tree, code, spare_code })
     }
 
     /// Where a path leads. Whatever is installed on the way there is added.
@@ -243,15 +241,15 @@ impl Gatherer {
         let found = holder.map(|it| it.path.join(file_name));
         let path = match name.contains('/') {
             true => Some(self.base.join(name)),
-            false => (self.library_path.iter().find_map(|it| has(it, name)))
-                .or(found.clone())
-                .or_else(|| has(LOCAL_LIBRARIES.as_ref(), name)),
+            false => (self.installed.library_path.iter().map(Path::new))
+                .chain(run_paths.iter().map(|it| &*it.path))
+                .chain(LOCAL_LIBRARIES.iter().chain(&LIBRARY_DIRECTORIES).map(Path::new))
+                .find_map(|it| has(it, name)),
         };
         let missing =
             || PackError::MissingLibrary { name: name.into(), needed_by: needed_by.into() };
         let path = path.ok_or_else(missing)?;
-        let usual = || system.iter().find(|it| has(&it.path, "libc.so.6").is_some());
-        let given = format!("{}/{file_name}", holder.or_else(usual).unwrap_or(&system[0]).place);
+        let given = format!("{}/{file_name}", holder.map_or(usual_libraries(), |it| &it.place));
         if Some(&path) == found.as_ref() && self.is_installed_at(&path, &given) {
             self.reach(&given)?;
         }
@@ -337,6 +335,17 @@ impl Gatherer {
         // Settings that no program reads may hold passwords.
         folders.retain(|it| !is_common(it) && within(it, "/etc").is_none());
         folders.iter().for_each(|folder| self.add_rest_of(folder, &folders));
+    }
+
+    /// Adds the libraries in `library_path` that the programs name, since they may load one only after
+    /// a fault, and go on without it.
+    pub fn add_named_libraries(&mut self) {
+        for name in BTreeSet::from_iter(self.installed.given_libraries()) {
+            let finder = memchr::memmem::Finder::new(&name);
+            if self.code.values().any(|it| finder.find(it).is_some()) {
+                self.add_spare(&format!("{}/{name}", usual_libraries()));
+            }
+        }
     }
 
     /// An interpreter lists a folder to learn which modules there are, and never looks for another.

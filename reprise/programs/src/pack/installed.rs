@@ -44,6 +44,17 @@ const COMMON_NAMES: [&str; 14] = [
     "usr",
     "x86_64-linux-gnu",
 ];
+/// A dynamic linker searches by itself those of these that its distribution uses.
+pub const LIBRARY_DIRECTORIES: [&str; 6] = [
+    "/lib/x86_64-linux-gnu",
+    "/usr/lib/x86_64-linux-gnu",
+    "/lib64",
+    "/usr/lib64",
+    "/lib",
+    "/usr/lib",
+];
+/// It prefers these, but knows them only from its cache, which a build leaves out.
+pub const LOCAL_LIBRARIES: [&str; 2] = ["/usr/local/lib", "/usr/local/lib/x86_64-linux-gnu"];
 
 pub fn is_common(directory: &str) -> bool {
     directory.split('/').all(|name| name.is_empty() || COMMON_NAMES.contains(&name))
@@ -70,6 +81,22 @@ pub fn is_software(place: &str) -> bool {
 pub struct Installed {
     /// Further folders in which programs are installed, by their places.
     pub homes: BTreeMap<String, String>,
+    /// Folders whose libraries stand in for the installed ones.
+    pub library_path: Vec<String>,
+}
+
+fn os_path(path: &str) -> PathBuf {
+    OsString::from_vec(raw_bytes(path)).into()
+}
+
+fn names_in(directory: PathBuf) -> impl Iterator<Item = String> {
+    let children = fs::read_dir(directory).into_iter().flatten().flatten();
+    children.map(|it| from_bytes(it.file_name().as_bytes()))
+}
+
+/// The dynamic linker itself is never searched for.
+fn is_library(name: &str) -> bool {
+    (name.ends_with(".so") || name.contains(".so.")) && !name.starts_with("ld-")
 }
 
 impl Installed {
@@ -77,14 +104,40 @@ impl Installed {
         self.homes.iter().find_map(|(home, path)| Some([path, within(place, home)?].concat()))
     }
 
+    fn own_path(&self, place: &str) -> PathBuf {
+        os_path(self.path_in_a_home(place).as_deref().unwrap_or(place))
+    }
+
+    /// The library that shows at a place where the dynamic linker looks, if on this machine it would
+    /// find that one first. So it makes no difference how a program comes to load it.
+    fn preferred_library(&self, place: &str) -> Option<PathBuf> {
+        let (directory, name) = place.rsplit_once('/').filter(|it| is_library(it.1))?;
+        let own = self.own_path(place).canonicalize().ok();
+        let is_usual = LIBRARY_DIRECTORIES.contains(&directory);
+        // A program's run path may name any other folder of software.
+        let is_shown = is_software(place) || self.path_in_a_home(place).is_some();
+        (is_usual || is_shown && own.is_some() && name.starts_with("lib")).then_some(())?;
+        let local = LOCAL_LIBRARIES.into_iter().filter(|_| is_usual);
+        let folders = self.library_path.iter().map(String::as_str).chain(local);
+        let first = folders.map(|it| os_path(&format!("{it}/{name}"))).find(|it| it.is_file())?;
+        first.canonicalize().ok().filter(|it| Some(it) != own.as_ref())
+    }
+
+    /// The names of the libraries in `library_path`.
+    pub fn given_libraries(&self) -> impl Iterator<Item = String> {
+        self.library_path.iter().flat_map(|it| names_in(os_path(it))).filter(|it| is_library(it))
+    }
+
     /// Where a place is on this machine.
     pub fn path_of(&self, place: &str) -> PathBuf {
-        OsString::from_vec(raw_bytes(self.path_in_a_home(place).as_deref().unwrap_or(place))).into()
+        self.preferred_library(place).unwrap_or_else(|| self.own_path(place))
     }
 
     pub fn entry(&self, place: &str) -> Option<Entry> {
-        let found = || local::entry_of(&fs::symlink_metadata(self.path_of(place)).ok()?);
-        let entry = if self.path_in_a_home(place).is_some() {
+        let found = || local::entry_of(&fs::symlink_metadata(self.own_path(place)).ok()?);
+        let entry = if self.preferred_library(place).is_some() {
+            return Some(Branch::read_only(&[]).entry);
+        } else if self.path_in_a_home(place).is_some() {
             found()?
         } else if self.homes.keys().any(|home| within(home, place).is_some()) {
             return Some(Branch::directory().entry);
@@ -123,10 +176,13 @@ impl Installed {
 
     /// Also has what a program would find there only by its name.
     pub fn all_in(&self, directory: &str) -> BTreeMap<String, Entry> {
-        let children =
-            fs::read_dir(self.path_of(&format!("{directory}/"))).into_iter().flatten().flatten();
+        let local = LOCAL_LIBRARIES.into_iter().flat_map(|it| names_in(it.into()));
+        let preferred =
+            LIBRARY_DIRECTORIES.contains(&directory).then(|| self.given_libraries().chain(local));
+        let names = names_in(self.own_path(&format!("{directory}/")))
+            .chain(preferred.into_iter().flatten());
         let with_entry =
             |name: String| self.entry(&format!("{directory}/{name}")).map(|it| (name, it));
-        children.filter_map(|it| with_entry(from_bytes(it.file_name().as_bytes()))).collect()
+        names.filter_map(with_entry).collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Tar archives, and the layers of an image. They are unpacked into a [`Tree`], never onto a disk.
 
 use super::installed::directory_of;
+use super::sparse::Sparse;
 use reprise_linux::{Branch, Tree, from_bytes};
 use std::error::Error;
 use std::io::{self, Cursor, Read};
@@ -19,8 +20,14 @@ pub fn decompress(mut bytes: &'static [u8]) -> io::Result<&'static [u8]> {
         [0x1f, 0x8b, ..] => {
             flate2::bufread::MultiGzDecoder::new(bytes).read_to_end(&mut plain)?;
         }
-        [0x28, 0xb5, 0x2f, 0xfd, ..] => {
+        _ if bytes.starts_with(&[0x28, 0xb5, 0x2f, 0xfd])
+            || after_skippable_frame(bytes).is_some() =>
+        {
             while !bytes.is_empty() {
+                if let Some(rest) = after_skippable_frame(bytes) {
+                    bytes = rest;
+                    continue;
+                }
                 let frame = ruzstd::decoding::StreamingDecoder::new(&mut bytes);
                 frame.map_err(io::Error::other)?.read_to_end(&mut plain)?;
             }
@@ -28,6 +35,13 @@ pub fn decompress(mut bytes: &'static [u8]) -> io::Result<&'static [u8]> {
         _ => return Ok(bytes),
     }
     Ok(plain.leak())
+}
+
+/// zstd lets other tools keep data of their own in such frames, as zstd:chunked does its index.
+fn after_skippable_frame(bytes: &[u8]) -> Option<&[u8]> {
+    let [0x50..=0x5f, 0x2a, 0x4d, 0x18, rest @ ..] = bytes else { return None };
+    let (length, rest) = rest.split_first_chunk()?;
+    rest.get(u32::from_le_bytes(*length) as usize..)
 }
 
 enum Member {
@@ -44,12 +58,16 @@ pub fn apply(archive: &'static [u8], tree: &mut Tree) -> Result<(), Problem> {
     for member in tar::Archive::new(Cursor::new(archive)).entries_with_seek()? {
         // The library's message would quote whatever bytes it took for a name.
         let mut member = member.or(Err("it is not a tar archive, or is damaged"))?;
-        let path = path_in_root(&member.path_bytes())?;
+        let sparse = Sparse::of(&mut member)?;
+        let own_name = sparse.as_ref().and_then(|it| it.name.as_deref());
+        let path = path_in_root(own_name.unwrap_or(&member.path_bytes()))?;
         let (directory, name) = path.rsplit_once('/').unwrap_or_default();
         // Whiteouts apply to the earlier layers only, wherever in this one they stand.
         match name.strip_prefix(WHITEOUT) {
-            None => members
-                .push((read(archive, &mut member).map_err(|it| format!("{path}: {it}"))?, path)),
+            None => members.push((
+                read(archive, &mut member, sparse).map_err(|it| format!("{path}: {it}"))?,
+                path,
+            )),
             Some(hidden) => {
                 if let Some(Branch { children, .. }) = tree.get_mut(directory) {
                     if hidden == EVERYTHING {
@@ -87,12 +105,17 @@ fn path_in_root(name: &[u8]) -> Result<String, Problem> {
     Ok(path)
 }
 
-fn read(archive: &'static [u8], member: &mut tar::Entry<'_, impl Read>) -> Result<Member, Problem> {
+fn read(
+    archive: &'static [u8],
+    member: &mut tar::Entry<'_, impl Read>,
+    sparse: Option<Sparse>,
+) -> Result<Member, Problem> {
     let target = member.link_name_bytes().unwrap_or_default().into_owned();
     let (kind, contents): (_, &'static [u8]) = match member.header().entry_type() {
         EntryType::Regular | EntryType::Continuous => {
             let rest = archive.get(member.raw_file_position() as usize..).unwrap_or_default();
-            (libc::S_IFREG, rest.get(..member.size() as usize).ok_or("the archive is cut short")?)
+            let stored = rest.get(..member.size() as usize).ok_or("the archive is cut short")?;
+            (libc::S_IFREG, sparse.map_or(Ok(stored), |it| it.expand(stored))?)
         }
         EntryType::GNUSparse => {
             let mut bytes = Vec::new();
@@ -108,4 +131,13 @@ fn read(archive: &'static [u8], member: &mut tar::Entry<'_, impl Read>) -> Resul
     let mut branch = Branch::new(kind | member.header().mode()? & 0o7777, contents);
     branch.entry.modified = member.header().mtime()?.saturating_mul(1_000_000_000);
     Ok(Member::Plain(branch))
+}
+
+#[test]
+fn skippable_frames_are_skipped_wherever_they_stand() {
+    let skipped = &b"\x5e\x2a\x4d\x18\x04\0\0\0list"[..];
+    let frame = b"\x28\xb5\x2f\xfd\0\x38\x11\0\0ab";
+    let all = &*[skipped, frame, skipped, frame, skipped].concat().leak();
+    assert_eq!(decompress(all).unwrap(), b"abab");
+    assert!(decompress(&all[..all.len() - 1]).is_err());
 }

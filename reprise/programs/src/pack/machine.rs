@@ -53,11 +53,11 @@ pub fn machine(
         ("PATH", if root == COMMON { gather::PATH } else { PATH_IN_A_ROOT }),
     ];
     let of_image = image.env.iter().flatten().filter_map(|it| it.split_once('='));
-    let environment: BTreeMap<String, String> =
-        (usual.into_iter().chain(tester_files::VARIABLES).chain(of_image))
-            .map(|(name, value)| (name.into(), value.into()))
-            .chain(group.env.iter().map(|(name, value)| (name.clone(), fill(value))))
-            .collect();
+    let mut environment: BTreeMap<String, String> = (usual.into_iter().chain(of_image))
+        .map(|(name, value)| (name.into(), value.into()))
+        .chain(group.env.iter().map(|(name, value)| (name.clone(), fill(value))))
+        .collect();
+    tester_files::add_variables(&mut environment);
 
     let mut words = Vec::from_iter(group.args.iter().map(fill));
     match &group.program {

@@ -13,6 +13,7 @@ mod placeholders;
 mod rewritings;
 mod roles;
 mod roots;
+mod sparse;
 mod survey;
 mod test_commands;
 pub mod trial;
@@ -136,6 +137,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     describe::wait_for_a_slow_start(&mut description);
     describe::steer_choices(&mut description);
     contents.roots.common.add_used(&findings.sought.places);
+    contents.roots.common.add_named_libraries();
     contents.roots.common.add_listed(&findings.sought.listed);
     contents.roots.common.note_what_is_left_out();
     write_build(

@@ -72,9 +72,7 @@ pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
 pub fn note_sdk_line(line: &str) {
     note(|trial| {
         let probe = Assertion::parse(line).ok().filter(Assertion::is_probe);
-        trial
-            .probes
-            .extend(probe.map(|it| (it.message, (it.location.file, it.location.begin_line))));
+        trial.probes.extend(probe.map(|it| (it.message.clone(), it.location())));
         trial.uses_sdk = true;
         trial.completed_setup |= completes_setup(line);
     });

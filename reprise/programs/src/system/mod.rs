@@ -8,7 +8,7 @@ use crate::checks::exits::Exits;
 use crate::checks::left_out::LeftOut;
 use crate::checks::liveness::Liveness;
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{disk_model, flushing, steps, threads};
+use crate::checks::{assertions, disk_model, flushing, steps, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
@@ -291,6 +291,9 @@ impl System for Programs {
                 violation.evidence.extend(self.exits.quote_all().chain(self.threads()));
                 return Err(violation);
             }
+            for (node, process) in self.pending.borrow().living() {
+                assertions::read(world, node, &process.borrow().unfinished_record(), false)?;
+            }
             self.check_all_was_tested(world)
         });
         let checked = checked.and_then(|()| match self.computations.undecided() {
@@ -462,8 +465,8 @@ impl Programs {
 
     fn threads(&self) -> Vec<String> {
         let pending = self.pending.borrow();
-        let living = pending.processes.iter().filter_map(|(&on, it)| Some((on, it.upgrade()?)));
-        living
+        pending
+            .living()
             .flat_map(|(machine, process)| threads::describe(machine, &process.borrow()))
             .collect()
     }

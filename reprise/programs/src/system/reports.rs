@@ -113,6 +113,10 @@ impl Programs {
                 Some(Report::Line { stream: Stream::Sdk, text, is_whole, .. }) => {
                     self.read_assertion(world, node, text, *is_whole)
                 }
+                Some(Report::Line { text, is_whole, .. }) if assertions::is_record(text) => {
+                    self.readiness.read_line(node, text);
+                    self.read_assertion(world, node, text, *is_whole)
+                }
                 Some(Report::Line { text, process, .. }) => {
                     self.read_line(world, node, *process, text)
                 }
