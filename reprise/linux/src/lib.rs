@@ -28,7 +28,7 @@ mod sys;
 pub use image::Image;
 pub use io::SDK_OUTPUTS;
 pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
-pub use kernel::{User, interpreter_of};
+pub use kernel::{User, interpreter_of, signal_number};
 pub use loader::{Dependencies, LoadError, dependencies, rewrite};
 pub use log_line::{is_rust_panic, readable_line};
 pub use memory::{from_bytes, raw_bytes};

@@ -57,6 +57,11 @@ impl Process {
         Running::handle(&mut self.0, host, |running| running.start(command, Some(spawn)));
     }
 
+    /// As [`Node::terminate`], with any signal in place of SIGTERM.
+    pub fn ask_to_stop(&mut self, signal: i32, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.terminate(signal));
+    }
+
     /// Kills the commands with this tag, and all that they have started.
     pub fn kill(&mut self, tag: u32, host: &mut dyn Host) {
         Running::handle(&mut self.0, host, |running| running.kill_spawned(tag));
@@ -98,6 +103,6 @@ impl Node for Process {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
-        Running::handle(&mut self.0, host, |running| running.terminate());
+        self.ask_to_stop(libc::SIGTERM, host);
     }
 }

@@ -115,6 +115,12 @@ pub struct Machine {
     pub files: BTreeMap<String, Option<BlobId>>,
     /// Those of the files in which each run fills in the settings.
     pub text_files: BTreeSet<String>,
+    /// Directories that keep their files over a restart, even within one of `tmpfs`.
+    pub volumes: Vec<String>,
+    /// Directories that lose theirs.
+    pub tmpfs: Vec<String>,
+    /// The signal that asks its program to stop.
+    pub stop_signal: i32,
     /// Whether an exit with an error, or an uncaught exception, is no finding by itself.
     pub may_fail: bool,
     /// Faults wait until it has printed this.

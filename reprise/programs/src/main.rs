@@ -24,6 +24,7 @@ mod roles;
 mod runbook;
 mod system;
 mod tester_files;
+mod tmpfs;
 
 use std::path::Path;
 use std::process::exit;

@@ -105,6 +105,11 @@ impl ProgramNode {
             host.set_timer(TimerId(0), finally::POLL_EVERY);
             return ProgramNode { is_held_back: true, ..booted };
         }
+        let disk = host.machine().expect("the simulator offers machines").files();
+        if let Err(error) = crate::tmpfs::empty_all(machine, &*disk) {
+            host.exit(format_args!("its tmpfs could not be emptied: {error}"));
+            return booted;
+        }
         let command = command(machine, node, host, settings);
         if machine.is_final {
             host.set_timer(TimerId(0), booted.pending.borrow().planned_length);
@@ -327,7 +332,8 @@ impl Node for ProgramNode {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
-        self.with_process(host, |process, host| process.terminate(host));
+        let signal = loaded().description.machines[self.node.index()].stop_signal;
+        self.with_process(host, |process, host| process.ask_to_stop(signal, host));
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {

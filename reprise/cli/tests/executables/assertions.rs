@@ -106,6 +106,11 @@ fn violation(keys: &str, script: &str, status: i32) -> serde_json::Value {
     run(&workdir, status, "replay 1")["violation"].clone()
 }
 
+#[track_caller]
+fn writing(script: &str, status: i32) -> serde_json::Value {
+    violation("", &format!("exec >/dev/antithesis; {script}"), status)
+}
+
 #[test]
 fn assertions_are_read_wherever_the_sdks_variables_lead() {
     let (file, folder) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "ANTITHESIS_OUTPUT_DIR");
@@ -124,11 +129,11 @@ fn assertions_are_read_wherever_the_sdks_variables_lead() {
 #[test]
 fn a_record_needs_no_line_end_and_an_unfinished_one_hides_no_failure() {
     let [sound, broken] = [true, false].map(|it| record(it, r#","details":"\"}}\\""#));
-    let found = violation("", &format!("printf %s '{sound}{broken}'"), 1);
+    let found = writing(&format!("printf %s '{sound}{broken}'"), 1);
     assert_eq!(found["property"], "it adds up");
-    violation("", &format!("printf %s '{}'; exit", &sound[..sound.len() - 1]), 0);
-    let unfinished = format!("printf %s '{}'", &broken[..broken.len() - 1]);
-    assert_eq!(violation("", &format!("{unfinished}; exit"), 2)["symptom"], "malformed assertion");
+    writing(&format!("printf %s '{}'; exit", &sound[..sound.len() - 1]), 0);
+    let unfinished = format!("printf %s '{}' >/dev/antithesis", &broken[..broken.len() - 1]);
+    assert_eq!(writing(&format!("{unfinished}; exit"), 2)["symptom"], "malformed assertion");
     let refusal = run(&system("", &unfinished, ":"), 2, "build");
     assert!(text(&refusal["error"]).contains("cannot be read"), "{refusal}");
 }
@@ -137,15 +142,15 @@ fn a_record_needs_no_line_end_and_an_unfinished_one_hides_no_failure() {
 fn nothing_that_is_only_quoted_keeps_an_assertion_from_being_judged() {
     let deep = format!("{}{}", "[".repeat(200), "]".repeat(200));
     let more = format!(r#","location":null,"details":["\udcff\ud83d\ude00{}",1e999,{deep}]"#, '\t');
-    violation("", &format!("printf '%s\\n' '{}'", record(true, &more)), 0);
+    writing(&format!("printf '%s\\n' '{}'", record(true, &more)), 0);
     violation(
         "",
         &format!("printf '%s\\n' '{}'", record(false, &more).replace("up", r"\udcff")),
         1,
     );
-    violation("", &format!("printf '{}\\n'", record(false, r#","details":"%2000000s""#)), 1);
+    writing(&format!("printf '{}\\n'", record(false, r#","details":"%2000000s""#)), 1);
     let named = record(false, "").replace("it adds up", "unsupported");
-    assert_eq!(violation("", &format!("echo '{named}'"), 1)["property"], "assertion unsupported");
+    assert_eq!(writing(&format!("echo '{named}'"), 1)["property"], "assertion unsupported");
 }
 
 #[test]

@@ -155,3 +155,63 @@ fn a_service_with_test_commands_runs_them_as_a_client() {
         ("main/anytime_a status 3", &json!([2]))
     );
 }
+
+/// A service with these keys, which must pass a check at each start, under one kind of fault.
+fn checking(workdir: &Workdir, fault: &str, keys: &str, check: &str) -> String {
+    workdir.write("check", &format!("({check}) || kill -ABRT $$; exec store ."));
+    format!(
+        "x-reprise:\n  profile: {{ duration: 3s, calm: 4s, only_faults: [{fault}], faults: {{ {fault}: {{ every: 500ms, lasts: 1ms }} }} }}\n\
+         services:\n  app: {{ image: store, command: sh /check, working_dir: /data, configs: [check], {keys} }}\n\
+         configs: {{ check: {{ file: check }} }}\n\
+         volumes: {{ data: , memory: {{ driver_opts: {{ type: tmpfs, device: tmpfs }} }} }}"
+    )
+}
+
+#[test]
+fn variables_and_numbers_have_the_values_that_compose_gives_them() {
+    let workdir = project();
+    workdir.write(".env", "DB_HOST=db\nSYNC=${SYNC_MODE:-always}");
+    workdir.write("store.env", "PEER=$DB_HOST:$N\nGONE=1");
+    let keys = "env_file: store.env, environment: { S: $SYNC, MASK: 0022, N: 1e3, GONE: }";
+    let check = "test \"$S $PEER $MASK $N$GONE\" = 'always db:1000 18 1000'";
+    run(&workdir, &checking(&workdir, "crash", keys, check), 0, "replay 1");
+}
+
+#[test]
+fn each_form_of_tmpfs_is_empty_at_each_start_but_for_what_is_mounted_in_it() {
+    let workdir = project();
+    let check = "test ! -e /var/lib/old && test ! -e /var/lib/store && echo >/var/lib/old";
+    for keys in [
+        "tmpfs: /var/lib",
+        "volumes: [{ type: tmpfs, target: /var/lib }]",
+        "volumes: ['memory:/var/lib']",
+    ] {
+        run(&workdir, &checking(&workdir, "crash", keys, check), 0, "replay 1");
+    }
+    let keys = "tmpfs: /v, volumes: ['data:/v/a/kept', './start:/v/b/given']";
+    let check = "test -e /v/b/given -a ! -e /v/a/old -a ! -e /v/b/old && test -e /v/a/kept/old -o ! -e /old \
+                 && echo >/v/a/old >/v/b/old >/v/a/kept/old >/old";
+    run(&workdir, &checking(&workdir, "crash", keys, check), 0, "replay 1");
+}
+
+#[test]
+fn a_read_only_mount_takes_no_write_but_a_volume_within_it_does() {
+    let workdir = project();
+    shell(&workdir, "mkdir -p conf/inner; touch conf/old");
+    let refuses = "! (echo >/v/old) && ! (echo >/v/new)";
+    for (keys, check) in [
+        ("volumes: ['./conf:/v:ro']", refuses),
+        ("volumes: [{ source: data, target: /v, read_only: true }]", refuses),
+        ("volumes: ['./conf:/v:ro', /v/inner]", &format!("{refuses} && echo >/v/inner/new")),
+    ] {
+        run(&workdir, &checking(&workdir, "crash", keys, check), 0, "replay 1");
+    }
+}
+
+#[test]
+fn replicas_cannot_share_a_volume() {
+    let workdir = project();
+    let compose = checking(&workdir, "crash", "volumes: ['data:/v'], scale: 2", ":");
+    let error = run(&workdir, &compose, 2, "build")["error"].clone();
+    assert!(text(&error).contains("another replica of app has data too"), "{error}");
+}

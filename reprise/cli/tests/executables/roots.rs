@@ -259,3 +259,24 @@ fn a_layer_may_have_sparse_files_in_any_format() {
     );
     build(&workdir, "[[node]]\nimage = 'oci.tar'");
 }
+
+#[test]
+fn a_node_is_stopped_with_the_signal_that_its_image_or_its_table_names() {
+    let workdir = with_base();
+    let source = "void abort(void); int main(int count, char **words) { signal(atoi(words[1]), abort); pause(); }";
+    crate::compile_source(&workdir, source, &["-w", "-o", "base/aborts-on"]);
+    shell(&workdir, "tar -cf base.tar -C base .");
+    make_images(
+        &workdir,
+        &["base.tar"],
+        json!({ "Entrypoint": ["/aborts-on"], "StopSignal": "SIGINT" }),
+    );
+    let stops = "only_faults = ['terminate']\nfaults.terminate.every = '1s'";
+    for (keys, status) in
+        [("args = ['15']", 0), ("args = ['2']", 1), ("args = ['3']\nstop_signal = 'quit'", 1)]
+    {
+        workdir.write("reprise.toml", &format!("[[node]]\nimage = 'oci'\n{keys}{SHORT}{stops}"));
+        run(&workdir, status, "replay 1");
+    }
+    assert_refused(&workdir, "image = 'oci'\nstop_signal = 'SIGEND'", "`SIGEND` is no signal");
+}

@@ -123,6 +123,13 @@ impl Kernel {
         if self.synthetic(path).is_some() {
             return Err(EEXIST);
         }
+        // A read-only mount keeps its modes, so those do not refuse the call.
+        let is_mount = |(_, it): (_, Entry)| it.is_read_only && it.mode & 0o200 != 0;
+        if self.place(split(path).0).beneath.is_some_and(is_mount)
+            && self.io.tree.peek(path).is_none()
+        {
+            return Err(EROFS);
+        }
         self.adopt(split(path).0);
         self.check_naming_if(path, false)
     }

@@ -42,6 +42,7 @@ mod workers;
 pub(crate) use cpuid::check_processor;
 pub use programs::interpreter_of;
 pub(crate) use programs::{FIRST_LINE_BYTES_MAX, Runnable};
+pub use signals::signal_number;
 pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
 pub(crate) use time::{Clock, NEVER, Timer, timespec};
 pub(crate) use users::UNCHANGED;
@@ -92,8 +93,8 @@ pub(crate) struct Kernel {
     threads_started: u32,
     /// Set once the node is to run no further.
     is_halted: bool,
-    /// Whether a fault has sent SIGTERM.
-    is_terminated: bool,
+    /// The signal by which a fault has asked it to stop, if one has.
+    stop_signal: Option<i32>,
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<processes::Refusal>,
     missed_hint: Option<address_hints::MissedHint>,
@@ -307,7 +308,7 @@ impl Kernel {
             listing_seed: luck,
             threads_started: 0,
             is_halted: false,
-            is_terminated: false,
+            stop_signal: None,
             refused: None,
             missed_hint: None,
             digest: 0,

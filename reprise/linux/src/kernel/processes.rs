@@ -373,12 +373,11 @@ impl Running<'_> {
     }
 
     fn end_node(&mut self, end: End) {
-        let terminated = self.is_terminated;
+        let terminated = self.stop_signal.is_some();
         let (reason, report) = match end {
             End::Exited(code) => (format!("status {code}"), Report::Exited { code, terminated }),
             End::Killed(signal, stack) => {
-                let (terminated, signal) =
-                    (terminated && signal == libc::SIGTERM, signal_name(signal));
+                let (terminated, signal) = (self.stop_signal == Some(signal), signal_name(signal));
                 (signal.into(), Report::Killed { signal, terminated, stack })
             }
         };

@@ -138,9 +138,23 @@ impl ThreadSignals {
     }
 }
 
-pub(super) fn signal_name(signal: i32) -> &'static str {
-    const NAMES: &str = "SIGHUP SIGINT SIGQUIT SIGILL SIGTRAP SIGABRT SIGBUS SIGFPE SIGKILL \
+const NAMES: &str = "SIGHUP SIGINT SIGQUIT SIGILL SIGTRAP SIGABRT SIGBUS SIGFPE SIGKILL \
         SIGUSR1 SIGSEGV SIGUSR2 SIGPIPE SIGALRM SIGTERM";
+
+/// The signal with this name or number, as Docker reads them: `SIGINT`, `int`, `2` or `RTMIN+3`.
+pub fn signal_number(name: &str) -> Option<i32> {
+    let name = name.to_ascii_uppercase();
+    let name = name.strip_prefix("SIG").unwrap_or(&name);
+    let mut named =
+        NAMES.split(' ').zip(1..).chain([("SIGWINCH", SIGWINCH), ("SIGPWR", libc::SIGPWR)]);
+    let number = match name.strip_prefix("RTMIN+") {
+        Some(rest) => i32::from(rest.parse::<u8>().ok()?) + QUEUED.trailing_zeros() as i32 + 1,
+        None => named.find(|it| it.0[3..] == *name).map(|it| it.1).or(name.parse().ok())?,
+    };
+    (1..=Set::BITS as i32).contains(&number).then_some(number)
+}
+
+pub(super) fn signal_name(signal: i32) -> &'static str {
     NAMES.split(' ').nth(signal as usize - 1).unwrap_or("a signal")
 }
 
@@ -273,9 +287,9 @@ impl Kernel {
 
 impl Running<'_> {
     /// The `terminate` fault.
-    pub fn terminate(&mut self) {
-        self.is_terminated = true;
-        self.signal_process(MAIN, SIGTERM);
+    pub fn terminate(&mut self, signal: i32) {
+        self.stop_signal = Some(signal);
+        self.signal_process(MAIN, signal);
     }
 
     pub(super) fn signal_process(&mut self, id: ProcessId, signal: i32) {

@@ -118,6 +118,14 @@ pub struct Group {
     /// Files and directories to lay over either, by where they go.
     #[serde(default)]
     pub mounts: BTreeMap<String, String>,
+    /// Directories in either that are empty at each start.
+    #[serde(default)]
+    pub tmpfs: Vec<String>,
+    /// Files and directories in either that nothing can change, apart from the mounts within them.
+    #[serde(default)]
+    pub read_only: Vec<String>,
+    /// The signal that asks it to stop, by name or number.
+    pub stop_signal: Option<String>,
     /// `USER` or `USER:GROUP`.
     pub user: Option<String>,
     pub hostname: Option<String>,

@@ -9,7 +9,7 @@ use crate::bundle::Blobs;
 use crate::description::{BlobId, Machine};
 use crate::tester_files;
 use reprise_host::NodeId;
-use reprise_linux::{Branch, EntryId, User, dependencies, interpreter_of};
+use reprise_linux::{Branch, EntryId, User, dependencies, interpreter_of, signal_number};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
@@ -100,8 +100,14 @@ pub fn machine(
 
     let mut files =
         BTreeMap::from([(directory.clone(), None), (roots.resolve(root, "/tmp")?, None)]);
+    let mut volumes = Vec::new();
     for volume in &group.volumes {
-        files.insert(roots.resolve(root, &absolute(&directory, &fill(volume))?)?, None);
+        volumes.push(roots.resolve(root, &absolute(&directory, &fill(volume))?)?);
+    }
+    files.extend(volumes.iter().map(|it| (it.clone(), None)));
+    let mut tmpfs = Vec::new();
+    for place in &group.tmpfs {
+        tmpfs.push(roots.resolve(root, &absolute("/", &fill(place))?)?);
     }
     for (place, source) in &group.files {
         let how = Copying::Contents { is_read_only: false, keeps_times: false };
@@ -128,12 +134,24 @@ pub fn machine(
         directory,
         files,
         text_files,
+        volumes,
+        tmpfs,
+        stop_signal: given(&group.stop_signal, image.stop_signal)
+            .map_or(Ok(libc::SIGTERM), |it| stop_signal(&it))?,
         may_fail: group.may_fail,
         ready: group.ready.as_ref().map(fill),
         ready_check,
         after: Vec::new(),
         sets_up: group.sets_up,
         is_final: false,
+    })
+}
+
+fn stop_signal(name: &str) -> Result<i32, PackError> {
+    signal_number(name).ok_or_else(|| {
+        PackError::Invalid(format!(
+            "`{name}` is no signal to stop with; set `stop_signal` to one such as SIGINT"
+        ))
     })
 }
 

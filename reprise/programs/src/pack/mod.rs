@@ -8,6 +8,7 @@ mod installed;
 mod layers;
 mod local;
 mod machine;
+mod mounts;
 mod oci;
 mod placeholders;
 mod rewritings;

@@ -21,6 +21,7 @@ pub struct RunConfig {
     pub entrypoint: Option<Vec<String>>,
     pub cmd: Option<Vec<String>>,
     pub env: Option<Vec<String>>,
+    pub stop_signal: Option<String>,
     pub user: Option<String>,
     pub working_dir: Option<String>,
     volumes: Option<BTreeMap<String, serde::de::IgnoredAny>>,

@@ -5,6 +5,7 @@ use super::file::Group;
 use super::gather::Gatherer;
 use super::installed::{directory_of, is_common};
 use super::local::{self, Copying};
+use super::mounts::Mounts;
 use super::oci::{Archive, RunConfig};
 use reprise_linux::{Branch, EntryId, Tree, User};
 use std::collections::BTreeMap;
@@ -24,7 +25,7 @@ enum Source {
     Folder(PathBuf),
     Image(PathBuf, Option<String>),
     /// Another root, with these files laid over it.
-    Mounted(EntryId, BTreeMap<String, String>),
+    Mounted(EntryId, Mounts),
 }
 
 pub struct Roots {
@@ -48,6 +49,7 @@ impl Roots {
         group: &Group,
         fill: impl Fn(&String) -> String,
     ) -> Result<EntryId, PackError> {
+        let mounts = Mounts::of(group, &fill);
         let source = match (&group.root, &group.image) {
             (Some(_), Some(_)) => {
                 return Err(PackError::invalid("give `root` or `image`, not both"));
@@ -57,20 +59,16 @@ impl Roots {
             }
             (Some(folder), None) => Source::Folder(self.base.join(fill(folder))),
             (None, Some(image)) => Source::Image(self.base.join(fill(image)), group.tag.clone()),
-            (None, None) if group.mounts.is_empty() => return Ok(COMMON),
+            (None, None) if mounts.is_none() => return Ok(COMMON),
             (None, None) => {
                 return Err(PackError::invalid(
-                    "`mounts` needs a `root` or an `image`; without one, use `files` or `read_only`",
+                    "a machine's `tmpfs`, `read_only` or `mounts` needs a `root` or an `image`; without \
+                     one, use `files` or the top-level `read_only`",
                 ));
             }
         };
-        let (root, mounts) = (self.load(source)?, group.mounts.iter());
-        match group.mounts.is_empty() {
-            true => Ok(root),
-            false => {
-                self.load(Source::Mounted(root, mounts.map(|(a, b)| (fill(a), fill(b))).collect()))
-            }
-        }
+        let root = self.load(source)?;
+        mounts.map_or(Ok(root), |it| self.load(Source::Mounted(root, it)))
     }
 
     fn load(&mut self, source: Source) -> Result<EntryId, PackError> {
@@ -101,14 +99,8 @@ impl Roots {
                 (tree, Some(config))
             }
             Source::Mounted(below, mounts) => {
-                let (mut tree, config) = self.others[*below as usize - 1].clone();
-                for (place, path) in mounts {
-                    let how = Copying::Contents { is_read_only: false, keeps_times: false };
-                    let place = tree.resolve(place)?;
-                    tree.get_mut(&place).into_iter().for_each(|hidden| hidden.children.clear());
-                    tree.put(&place, local::copy(&self.base.join(path), how)?)?;
-                }
-                (tree, config)
+                let (tree, config) = &mut self.others[*below as usize - 1];
+                (mounts.over(tree, &self.base)?, config.clone())
             }
         };
         // The simulated kernel has its own.

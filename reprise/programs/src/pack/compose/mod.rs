@@ -1,17 +1,19 @@
 //! Reading a compose file as a description. Each service becomes a machine, and `x-reprise` fields
 //! say what compose cannot. Whatever cannot be honoured is named, in a note or in an error.
 
+mod env_file;
 mod service;
 mod variables;
+mod volumes;
 
 use super::PackError;
 use super::file::SystemFile;
 use super::oci::Archive;
 use serde_json::{Map, Value};
 use service::{Kind, Service};
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use variables::Variables;
+use volumes::Volume;
 
 const EXTENSION: &str = "x-reprise";
 const ARCHIVE_ENDINGS: [&str; 4] = [".tar", ".tar.gz", ".tar.zst", ".tgz"];
@@ -26,8 +28,8 @@ struct Project<'a> {
     archives: Vec<(PathBuf, Result<Archive, PackError>)>,
     /// The places of what the user knows that the simulation does without.
     ignored: Vec<String>,
-    /// Who may write to each volume or folder.
-    writers: BTreeMap<String, String>,
+    /// The volumes so far, each with its service.
+    mounted: Vec<(String, Volume)>,
     problems: Vec<String>,
 }
 
@@ -80,10 +82,10 @@ pub fn read(
     base: &Path,
     run_build: impl Fn(&SystemFile) -> Result<(), PackError>,
 ) -> Result<SystemFile, PackError> {
-    let options = serde_saphyr::options! { strict_booleans: true };
+    let options = serde_saphyr::options! { strict_booleans: true, legacy_octal_numbers: true };
     let mut document: Value =
         serde_saphyr::from_str_with_options(text, options).map_err(PackError::invalid)?;
-    let variables = Variables::of(base).map_err(PackError::Invalid)?;
+    let variables = Variables::of(base, document["name"].as_str()).map_err(PackError::Invalid)?;
     variables.fill_all(&mut document, "").map_err(PackError::Invalid)?;
     let Some((top, services)) = document.as_object().zip(document["services"].as_object()) else {
         return Err(PackError::invalid(
@@ -99,8 +101,8 @@ pub fn read(
         serde_json::from_value(own.into()).map_err(|it| in_extension(it.to_string()))?;
     run_build(&system)?;
 
-    let (archives, (writers, problems)) = (archives(base), Default::default());
-    let mut project = Project { base, top, variables, archives, ignored, writers, problems };
+    let (archives, (mounted, problems)) = (archives(base), Default::default());
+    let mut project = Project { base, top, variables, archives, ignored, mounted, problems };
     const UNDERSTOOD: [&str; 7] =
         ["configs", "name", "networks", "secrets", "services", "version", "volumes"];
     for key in top.keys().filter(|it| !it.starts_with("x-") && !UNDERSTOOD.contains(&it.as_str())) {
@@ -155,6 +157,9 @@ fn items(value: &Value) -> &[Value] {
 fn text(value: &Value) -> Result<String, String> {
     match value {
         Value::String(text) => Ok(text.clone()),
+        Value::Number(it) if let Some(it) = it.as_f64().filter(|_| it.is_f64()) => {
+            Ok(it.to_string())
+        }
         Value::Number(_) | Value::Bool(_) => Ok(value.to_string()),
         _ => Err(format!("write some text there, in quotes if need be, and not {value}")),
     }

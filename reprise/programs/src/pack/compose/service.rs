@@ -1,6 +1,7 @@
 //! One service of a compose file, as a table of a description.
 
-use super::{EXTENSION, Fields, Project, fields, items, text, texts, variables};
+use super::volumes::{Source, Volume};
+use super::{EXTENSION, Fields, Project, env_file, fields, items, text, texts};
 use crate::pack::file::Group;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -54,8 +55,7 @@ pub struct Service<'a, 'b> {
     entrypoint: Option<Vec<String>>,
     command: Vec<String>,
     environment: BTreeMap<String, String>,
-    mounts: BTreeMap<String, String>,
-    volumes: Vec<String>,
+    volumes: Vec<Volume>,
     aliases: Vec<String>,
 }
 
@@ -69,19 +69,10 @@ impl Service<'_, '_> {
             project.note(&place, "COMPOSE_PROFILES names none of its profiles");
             return None;
         }
-        let (table, entrypoint, command, environment, mounts, volumes) = Default::default();
+        let (table, entrypoint, command, environment, volumes) = Default::default();
         let aliases = vec![name.into()];
-        let mut service = Service {
-            name,
-            project,
-            table,
-            entrypoint,
-            command,
-            environment,
-            mounts,
-            volumes,
-            aliases,
-        };
+        let mut service =
+            Service { name, project, table, entrypoint, command, environment, volumes, aliases };
         if given["image"].is_null() {
             service.project.problems.push(format!(
                 "{place} needs an `image`; build one, name it there, and save it in images/"
@@ -113,12 +104,21 @@ impl Service<'_, '_> {
             "entrypoint" => self.entrypoint = Some(words(value)?),
             "command" => self.command = words(value)?,
             "working_dir" => self.set("directory", text(value)?),
-            "hostname" | "user" => self.set(key, text(value)?),
+            "hostname" | "stop_signal" | "user" => self.set(key, text(value)?),
             "container_name" => self.aliases.push(text(value)?),
-            "environment" => self.take_environment(value)?,
-            "env_file" => items(value).iter().try_for_each(|it| self.take_file_of_variables(it))?,
+            "environment" => {
+                for (name, value) in self.stated_environment(value)? {
+                    self.environment.remove(&name);
+                    self.environment.extend(value.map(|value| (name, value)));
+                }
+            }
+            "env_file" => self.take_files_of_variables(value)?,
             "networks" => self.take_networks(value, place)?,
-            "volumes" => items(value).iter().try_for_each(|it| self.take_volume(it, place))?,
+            "volumes" => {
+                for given in items(value) {
+                    self.volumes.push(Volume::read(given, place, self.project)?);
+                }
+            }
             "configs" | "secrets" => {
                 items(value).iter().try_for_each(|it| self.take_file(key, it))?
             }
@@ -132,11 +132,9 @@ impl Service<'_, '_> {
                 }
             }
             "tmpfs" => {
-                self.volumes.extend(
-                    texts(value)?.iter().flat_map(|it| it.split(':').next()).map(String::from),
-                );
-                self.project
-                    .note(place, "those directories are on the disk, and outlive a restart");
+                for given in texts(value)? {
+                    self.volumes.push(Volume::tmpfs(&given)?);
+                }
             }
             "depends_on" | "healthcheck" if self.project.ignored.iter().any(|it| it == place) => {}
             "depends_on" => self.take_dependencies(value, place),
@@ -148,9 +146,7 @@ impl Service<'_, '_> {
             "restart" => self
                 .project
                 .note(place, "a node is always started again, and a client only with `may_fail`"),
-            "stop_signal" | "stop_grace_period" => self
-                .project
-                .note(place, "faults stop a node at once, or with SIGTERM and `kill_after`"),
+            "stop_grace_period" => self.project.note(place, "SIGKILL follows after `kill_after`"),
             "links" if texts(value)?.iter().all(|it| !it.contains(':')) => {}
             _ if LIMITS.contains(&key) => self.project.note(place, "all machines are alike"),
             _ if WITHOUT_EFFECT.contains(&key) || key.starts_with("x-") => {}
@@ -185,7 +181,11 @@ impl Service<'_, '_> {
         self.set("after", after);
     }
 
-    fn take_environment(&mut self, given: &Value) -> Result<(), String> {
+    /// A variable with no value is to be unset.
+    fn stated_environment(
+        &self,
+        given: &Value,
+    ) -> Result<BTreeMap<String, Option<String>>, String> {
         let of_line = |line: String| match line.split_once('=') {
             Some((name, value)) => (name.into(), value.into()),
             None => (line, Value::Null),
@@ -195,21 +195,26 @@ impl Service<'_, '_> {
         } else {
             fields(given)?
         };
-        for (name, value) in pairs {
-            let value = match value {
-                Value::Null => self.project.variables.get(&name).map(String::from),
-                value => Some(text(&value)?),
-            };
-            self.environment.extend(value.map(|value| (name, value)));
-        }
-        Ok(())
+        let with_value = |(name, value): (String, Value)| match value {
+            Value::Null => Ok((name.clone(), self.project.variables.get(&name).map(String::from))),
+            value => Ok((name, Some(text(&value)?))),
+        };
+        pairs.into_iter().map(with_value).collect()
     }
 
-    /// Keys are read in order of name, so `environment` comes later and wins.
-    fn take_file_of_variables(&mut self, given: &Value) -> Result<(), String> {
-        let path = self.project.base.join(text(given.get("path").unwrap_or(given))?);
-        if path.exists() || given["required"] != false {
-            self.environment.extend(variables::read_file(&path)?);
+    /// Keys are read in order of name, so `environment` comes later, wins, and reports its own errors.
+    fn take_files_of_variables(&mut self, files: &Value) -> Result<(), String> {
+        let stated =
+            self.stated_environment(&self.project.top["services"][self.name]["environment"]);
+        let stated =
+            Vec::from_iter(stated.into_iter().flatten().filter_map(|(name, it)| Some((name, it?))));
+        for given in items(files) {
+            let path = self.project.base.join(text(given.get("path").unwrap_or(given))?);
+            if path.exists() || given["required"] != false {
+                self.environment.extend(stated.clone());
+                let known = self.project.variables.within_file(&self.environment);
+                self.environment.extend(env_file::read(&path, &known, given["format"] == "raw")?);
+            }
         }
         Ok(())
     }
@@ -238,54 +243,35 @@ impl Service<'_, '_> {
         Ok(())
     }
 
-    fn take_volume(&mut self, given: &Value, place: &str) -> Result<(), String> {
-        let (source, target, is_read_only) = match given {
-            Value::Object(long) => (
-                long.get("source").map(text).transpose()?,
-                text(&given["target"])?,
-                given["read_only"] == true,
-            ),
-            short => match Vec::from_iter(text(short)?.split(':'))[..] {
-                [target] => (None, target.into(), false),
-                [source, target] => (Some(source.into()), target.into(), false),
-                [source, target, options] => {
-                    (Some(source.into()), target.into(), options.split(',').any(|it| it == "ro"))
+    /// Gives the table its volumes, once it is known how many replicas there are.
+    fn set_volumes(&mut self, has_replicas: bool) {
+        let (mut mounts, [mut plain, mut tmpfs, mut read_only]) =
+            (Fields::new(), [vec![], vec![], vec![]]);
+        for volume in &self.volumes {
+            volume.check_is_unshared(self.name, has_replicas, self.project);
+            let target = volume.target.clone();
+            read_only.extend(volume.is_read_only.then(|| target.clone()));
+            match &volume.source {
+                Source::Bound(path) if self.project.base.join(path).exists() => {
+                    mounts.insert(target, path.to_string_lossy().into());
                 }
-                _ => return Err(format!("write {short} as SOURCE:TARGET")),
-            },
-        };
-        if !target.starts_with('/') {
-            return Err(format!("write `{target}` as a path that starts with a slash"));
-        }
-        if let Some(source) = source.clone().filter(|it| !is_read_only || !is_path(it))
-            && let Some(other) = self.project.writers.insert(source.clone(), self.name.into())
-            && other != self.name
-        {
-            let reason =
-                format!("{other} has {source} too, but each machine gets a copy of its own");
-            if is_path(&source) {
-                self.project.note(place, &reason)
-            } else {
-                self.project.refuse(place, &reason)
+                Source::Bound(path) => {
+                    let reason = format!(
+                        "{} does not exist, so {target} is an ordinary directory",
+                        path.display()
+                    );
+                    self.project.note(&format!("services.{}.volumes", self.name), &reason);
+                    plain.push(target);
+                }
+                _ if volume.is_tmpfs => tmpfs.push(target),
+                _ => plain.push(target),
             }
         }
-        match source.filter(|it| is_path(it) || given["type"] == "bind") {
-            Some(path) if path.starts_with('~') => {
-                return Err(format!("write `{path}` without `~`"));
-            }
-            Some(path) if self.project.base.join(&path).exists() => {
-                drop(self.mounts.insert(target, path))
-            }
-            Some(path) => {
-                self.project.note(
-                    place,
-                    &format!("{path} does not exist, so {target} is an ordinary directory"),
-                );
-                self.volumes.push(target);
-            }
-            None => self.volumes.push(target),
-        }
-        Ok(())
+        self.project.mounted.extend(self.volumes.drain(..).map(|it| (self.name.into(), it)));
+        self.set("mounts", mounts);
+        self.set("volumes", plain);
+        self.set("tmpfs", tmpfs);
+        self.set("read_only", read_only);
     }
 
     /// `section` is `configs` or `secrets`.
@@ -296,7 +282,11 @@ impl Service<'_, '_> {
         let directory =
             std::path::Path::new(if section == "secrets" { "/run/secrets" } else { "/" });
         let target = directory.join(given.get("target").map_or(Ok(name), text)?);
-        self.mounts.insert(target.display().to_string(), file.into());
+        if !self.project.base.join(file).exists() {
+            return Err(format!("cannot read {file}; create it"));
+        }
+        let (source, target) = (Source::Bound(file.into()), target.display().to_string());
+        self.volumes.push(Volume { source, target, is_read_only: true, is_tmpfs: false });
         Ok(())
     }
 
@@ -313,8 +303,10 @@ impl Service<'_, '_> {
             words.splice(..0, entrypoint);
             self.set("program", (!words.is_empty()).then(|| words.remove(0)));
         }
+        let has_replicas = self.table.get("count").and_then(Value::as_u64) > Some(1);
+        self.set_volumes(has_replicas);
         // Replicas keep the names that tell them apart.
-        if self.table.get("count").is_none_or(|it| it == 1) {
+        if !has_replicas {
             self.table.entry("hostname").or_insert(self.name.into());
         }
         let mut kind = Kind::Node;
@@ -323,8 +315,8 @@ impl Service<'_, '_> {
             self.set("sets_up", true);
             self.set("may_fail", true);
         }
-        let Service { mut table, environment, mounts, volumes, aliases, .. } = self;
-        let gathered = json!({ "args": words, "env": environment, "mounts": mounts, "volumes": volumes, "aliases": aliases });
+        let Service { mut table, environment, aliases, .. } = self;
+        let gathered = json!({ "args": words, "env": environment, "aliases": aliases });
         table.extend(fields(&gathered)?.into_iter().chain(fields(extension)?));
         let read = || {
             let may_be_client = !table.contains_key("kind");
@@ -363,9 +355,4 @@ fn health_check(given: &Value) -> Result<Vec<String>, String> {
 
 fn count(given: &Value) -> Result<u8, String> {
     text(given)?.parse().or(Err(format!("write a small whole number, and not {given}")))
-}
-
-/// Whether a volume's source is a path on this machine, and not a name.
-fn is_path(source: &str) -> bool {
-    source.starts_with(['.', '/', '~'])
 }

@@ -1,29 +1,46 @@
-//! Compose's `${VARIABLE}`s, and its files of variables.
+//! Compose's `${VARIABLE}`s.
 
+use super::env_file;
 use serde_json::Value;
 use std::collections::BTreeMap;
 use std::path::Path;
 
-pub struct Variables(BTreeMap<String, String>);
+pub struct Variables {
+    values: BTreeMap<String, String>,
+    /// A file of variables may have lines that no service uses, so there an unset one is no error.
+    is_within_file: bool,
+}
 
-pub fn read_file(path: &Path) -> Result<Vec<(String, String)>, String> {
-    (dotenvy::from_path_iter(path).and_then(Iterator::collect)).map_err(|error| {
-        format!("cannot read {}: {error}; give it lines of NAME=value, with quotes around a value that has spaces", path.display())
-    })
+impl<Text: Into<String>, Pairs: IntoIterator<Item = (Text, Text)>> From<Pairs> for Variables {
+    fn from(pairs: Pairs) -> Variables {
+        let values = pairs.into_iter().map(|(name, value)| (name.into(), value.into()));
+        Variables { values: values.collect(), is_within_file: false }
+    }
 }
 
 impl Variables {
-    /// Those of this process, and of `.env` in a directory.
-    pub fn of(directory: &Path) -> Result<Variables, String> {
-        let file = directory.join(".env");
-        let of_file = if file.is_file() { read_file(&file)? } else { Vec::new() };
+    /// Those of this process, and of `.env` in a directory. A project with no name has the directory's.
+    pub fn of(directory: &Path, name: Option<&str>) -> Result<Variables, String> {
         let own = std::env::vars_os()
             .filter_map(|(name, value)| name.into_string().ok().zip(value.into_string().ok()));
-        Ok(Variables(of_file.into_iter().chain(own).collect()))
+        let (own, file) = (Variables::from(own), directory.join(".env"));
+        let of_file =
+            if file.is_file() { env_file::read(&file, &own, false)? } else { BTreeMap::new() };
+        let mut all = Variables::from(of_file.into_iter().chain(own.values));
+        let mut folder = directory.file_name().unwrap_or_default().to_string_lossy().to_lowercase();
+        folder.retain(|it| it.is_ascii_alphanumeric() || "-_".contains(it));
+        let name = all.fill(name.unwrap_or(folder.trim_start_matches(['-', '_'])))?;
+        all.values.entry("COMPOSE_PROJECT_NAME".into()).or_insert(name);
+        Ok(all)
+    }
+
+    /// Those that a line in a file of variables sees: these, or else the `earlier` ones.
+    pub fn within_file(&self, earlier: &BTreeMap<String, String>) -> Variables {
+        Variables { is_within_file: true, ..earlier.iter().chain(&self.values).into() }
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {
-        self.0.get(name).map(String::as_str)
+        self.values.get(name).map(String::as_str)
     }
 
     /// Fills them into every text of a document. `place` leads to the value, for errors.
@@ -43,7 +60,7 @@ impl Variables {
         }
     }
 
-    fn fill(&self, mut text: &str) -> Result<String, String> {
+    pub fn fill(&self, mut text: &str) -> Result<String, String> {
         let mut filled = String::new();
         while let Some((before, after)) = text.split_once('$') {
             filled += before;
@@ -70,6 +87,12 @@ impl Variables {
         let value = self.get(name).filter(|it| !(it.is_empty() && rest.starts_with(':')));
         match (rest.strip_prefix(':').unwrap_or(rest).split_at_checked(1), value) {
             (None, Some(value)) if rest.is_empty() => Ok(value.into()),
+            (None, None) if rest.is_empty() && self.is_within_file => {
+                eprintln!(
+                    "note: a file of variables uses {name}, which is not set, and so is empty"
+                );
+                Ok(String::new())
+            }
             // Compose only warns, but a hunt of a system that is set up wrongly may pass.
             (None, None) if rest.is_empty() => Err(format!(
                 "{name} is not set; set it, or write `${{{name}:-}}` if it may be empty, or `$${name}` if it is the container's"
@@ -100,8 +123,7 @@ fn closing_brace(text: &str) -> Option<usize> {
 
 #[test]
 fn variables_are_filled_in_as_compose_does() {
-    let variables =
-        Variables([("A", "a"), ("EMPTY", "")].map(|(a, b)| (a.into(), b.into())).into());
+    let variables = Variables::from([("A", "a"), ("EMPTY", "")]);
     for (text, filled) in [
         ("$A.${A}b $$A $1 $", "a.ab $A $1 $"),
         ("${EMPTY-x} ${EMPTY:-x} ${B-${C:-$A}}", " x a"),

@@ -1,0 +1,122 @@
+//! What a service has mounted, in each of the ways in which a compose file can say so.
+
+use super::{Project, fields, text};
+use serde_json::Value;
+use std::path::PathBuf;
+
+#[derive(Clone, PartialEq)]
+pub enum Source {
+    Anonymous,
+    Named(String),
+    /// A file or folder of this machine.
+    Bound(PathBuf),
+}
+
+#[derive(Clone)]
+pub struct Volume {
+    pub source: Source,
+    pub target: String,
+    pub is_read_only: bool,
+    pub is_tmpfs: bool,
+}
+
+fn has_option(options: &str, option: &str) -> bool {
+    options.split(',').any(|it| it == option)
+}
+
+impl Volume {
+    fn new(source: Option<&str>, target: &str, options: &str) -> Result<Volume, String> {
+        let source = match source {
+            _ if !target.starts_with('/') => {
+                return Err(format!("write `{target}` as a path that starts with a slash"));
+            }
+            Some(path) if path.starts_with('~') => {
+                return Err(format!("write `{path}` without `~`"));
+            }
+            Some(path) if path.starts_with(['.', '/']) || has_option(options, "bind") => {
+                Source::Bound(path.into())
+            }
+            Some(name) => Source::Named(name.into()),
+            None => Source::Anonymous,
+        };
+        let [is_read_only, is_tmpfs] = ["ro", "tmpfs"].map(|it| has_option(options, it));
+        Ok(Volume { source, target: target.into(), is_read_only, is_tmpfs })
+    }
+
+    /// Reads an item of a service's `tmpfs`.
+    pub fn tmpfs(given: &str) -> Result<Volume, String> {
+        let (target, options) = given.split_once(':').unwrap_or((given, ""));
+        Ok(Volume { is_tmpfs: true, ..Volume::new(None, target, options)? })
+    }
+
+    /// Reads an item of its `volumes`.
+    pub fn read(given: &Value, place: &str, project: &mut Project<'_>) -> Result<Volume, String> {
+        let mut volume = if given.is_object() {
+            let kind = given["type"].as_str().unwrap_or("volume");
+            if !["bind", "tmpfs", "volume"].contains(&kind) {
+                project.refuse(place, &format!("the simulator has no volumes of type {kind}"));
+            }
+            let source = given.get("source").map(text).transpose()?;
+            let is_read_only = text(&given["read_only"]).is_ok_and(|it| it == "true");
+            Volume {
+                is_read_only,
+                ..Volume::new(source.as_deref(), &text(&given["target"])?, kind)?
+            }
+        } else {
+            match Vec::from_iter(text(given)?.split(':'))[..] {
+                [target] => Volume::new(None, target, "")?,
+                [source, target] => Volume::new(Some(source), target, "")?,
+                [source, target, options] => Volume::new(Some(source), target, options)?,
+                _ => return Err(format!("write {given} as SOURCE:TARGET")),
+            }
+        };
+        let options = given.as_str().and_then(|it| it.split(':').nth(2)).unwrap_or_default();
+        if has_option(options, "nocopy") || given["volume"]["nocopy"] == true {
+            project.note(place, "a volume starts with what the image has there");
+        }
+        if let Source::Named(name) = volume.source.clone() {
+            volume.take_declaration(&name, project)?;
+        }
+        Ok(volume)
+    }
+
+    /// Reads what the top of the file says of a named volume.
+    fn take_declaration(&mut self, name: &str, project: &Project<'_>) -> Result<(), String> {
+        let declared = project.top.get("volumes").map_or(&Value::Null, |it| &it[name]);
+        let option = |key| declared["driver_opts"][key].as_str().unwrap_or_default();
+        self.is_read_only |= has_option(option("o"), "ro");
+        if has_option(option("o"), "bind") {
+            self.source = Source::Bound(option("device").into());
+        } else if option("type") == "tmpfs" {
+            self.is_tmpfs = true;
+        } else if !fields(&declared["driver_opts"])?.is_empty()
+            || declared.get("driver").is_some_and(|it| it != "local")
+            || declared.get("external").is_some_and(|it| it != false)
+        {
+            project.note(
+                &format!("volumes.{name}"),
+                "it is a new directory on the machine's own disk",
+            );
+        }
+        Ok(())
+    }
+
+    /// Machines share no files, so this names a volume through which some might talk.
+    pub fn check_is_unshared(&self, service: &str, has_replicas: bool, project: &mut Project<'_>) {
+        let mounted = project.mounted.iter().map(|(other, it)| (other.clone(), it));
+        let replica = has_replicas.then(|| (format!("another replica of {service}"), self));
+        let shares = |(_, it): &(_, &Volume)| {
+            it.source == self.source && !(it.is_read_only && self.is_read_only)
+        };
+        if let Some((other, _)) = mounted.chain(replica).find(shares) {
+            let place = format!("services.{service}.volumes");
+            let reason =
+                |source: &str| format!("{other} has {source} too, but each gets a copy of its own");
+            match &self.source {
+                Source::Named(name) => project.refuse(&place, &reason(name)),
+                Source::Bound(path) => project.note(&place, &reason(&path.to_string_lossy())),
+                Source::Anonymous => {}
+            }
+        }
+    }
+}
