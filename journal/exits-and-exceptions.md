@@ -44,8 +44,7 @@ and the other forgot a retry. The code, the output and the replies are the same,
 Java's and Node's traces hold the whole stack at the throw, and say nothing of who caught them. Those, and Python's other types, are counted by type and place in reference seeds and short runs,
 and the summary lists them. `expected_exceptions` supplies the intent: with it, every other type fails.
 
-**What remains.** A node whose own handler of uncaught exceptions writes to a file, or in its own format, looks like one that exits on purpose.
-So does a hook that queues its report and calls `sys.exit`, though that exception is listed.
+**What remains** is in [KT-15](bugs/kt-15-death-logged-to-a-file.md).
 
 ## The rules in detail
 

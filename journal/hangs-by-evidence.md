@@ -62,7 +62,7 @@ Memory is hashed only while the run is being lengthened for that thread, so othe
 ## What is left
 - A worker that counts its idle turns, and never makes a system call, is `unsupported` in a system with no client.
 - A loop that makes other system calls, such as sleeps or readings of the clock, is taken to be alive, as any event loop is. Only clients can show that it does not serve.
-- Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns.
+- Rule 3 blames a correct machine of tail calls that has no visible exit in any state that it passes, and runs for over 8.6 billion turns, unless [its data point to one](bugs/kt-41-long-machine-of-tail-calls.md).
 - An endless loop that has a way out and keeps changing something, such as a count of the links in a ring, was a hang after 5 s. It now fails `liveness` or is `unsupported`, after a minute or more of CPU.
   Nothing tells it from a search that will succeed.
 - A handler's endless loop that only waits for memory or the kernel was a `spin` after a minute ([review-210](bugs/review-sim-210-slow-endless-loop.md)). It is now `unsupported` after four, and is still named.

@@ -37,7 +37,7 @@ That loses 18% of the hits, where it lost 91%. The runs that do not wait account
 
 The trial run went on to `ready_within` only if an SDK had written something, so a silent set-up of 50 s met faults. Going on always would multiply the cost of every build.
 Going on once the SDK's file is open misses a program that opens it only to write that line. So the trial also goes on if any of the build's files or arguments names
-the SDK, as a program must to find its output. A wrong match costs only a longer trial. A program that hides the name, as by compression, needs `setup_complete = true`.
+the SDK, as a program must to find its output. A wrong match costs only a longer trial. For a program that hides the name, see [KT-43](bugs/kt-43-hidden-sdk.md).
 
 ## The calm
 

@@ -12,5 +12,4 @@ On real PostgreSQL with two clients, and only partitions, pauses and `terminate`
 | A timer in the node | Quiet periods, `converge_within` and final commands would not know that a kill is still to come. |
 | **The fault stays in force until the process has ended, and SIGKILL follows after `kill_after`** | Chosen. Those three already wait for faults that are in force. An operator's `stop` gets the same SIGKILL. |
 
-The default of 30 s is that of Kubernetes. Docker's 10 s could be used up by a pause and a stalled disk together. The price is that a program which hangs as it stops now passes, unless that is a deadlock
-or `kill_after` is longer than `recover_within`.
+The default of 30 s is that of Kubernetes. Docker's 10 s could be used up by a pause and a stalled disk together. A program that hangs as it stops then passed, until [KT-13](bugs/kt-13-hang-while-stopping.md).

@@ -19,6 +19,6 @@ For the first:
 The check for a client that does not flush first asked for three batches. Python's buffer of 8 KiB filled only once in the trial run of our own PostgreSQL example, which did not flush,
 and a second client then gave a false `dirty read` in 4 seeds of 4. Now one batch is enough.
 
-An interruption is no failure, since a step may rightly wait for an outage that never comes. So a tool that always hangs still passes, unless its step must finish.
+An interruption is no failure, since a step may rightly wait for an outage that never comes. [KT-14](bugs/kt-14-tool-that-hangs.md) tells such a tool from one that hangs.
 
 For the other two, the calm is lengthened as it is for slow clients. Only a run with final or test commands, or with a step that has had to begin again, pays for that.

@@ -8,7 +8,7 @@ verdict compares them with the hits that are already summed, so a farm and JUnit
 Two faults would have made it wrong:
 
 - A probe that a process hit just before it exited was never counted. It now waits for the machine's next boot.
-- The catalog holds only what the run without faults declared. Other assertions are counted as statistics. Short runs report none, so only reference seeds count for those.
+- The catalog holds only what the run without faults declared. Other assertions are counted as statistics. Short runs report those too.
 
 ## One program, several workloads
 

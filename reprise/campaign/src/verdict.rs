@@ -11,8 +11,50 @@ use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
 const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
-/// A fault may fail any one attempt at a step of the runbook. See journal/steps-that-never-succeed.md.
-const FAILED_STEP_RUNS_MIN: u64 = 5;
+
+/// Something that may fail in any one run, but that is untested unless it succeeds in some run.
+struct Attempt {
+    /// The starts of the statistics that count those runs.
+    failed: &'static str,
+    succeeded: &'static str,
+    /// Faults may explain fewer failures. See journal/steps-that-never-succeed.md.
+    failures_min: u64,
+    /// What did not happen, before and after the name.
+    words: [&'static str; 2],
+}
+
+const ATTEMPTS: [Attempt; 4] = [
+    Attempt {
+        failed: Catalog::FAILED_STEP,
+        succeeded: Catalog::FINISHED_STEP,
+        failures_min: 5,
+        words: ["the step", "succeeded, although it failed or hung in several; correct it"],
+    },
+    Attempt {
+        failed: Catalog::FAILED_STEP_ALONE,
+        succeeded: Catalog::FINISHED_STEP,
+        failures_min: 1,
+        words: ["the step", "succeeded, and it failed or hung even without faults; correct it"],
+    },
+    Attempt {
+        failed: Catalog::FAILED_STOP,
+        succeeded: Catalog::FINISHED_STOP,
+        failures_min: 1,
+        words: [
+            "the program",
+            "stopped on SIGTERM, even with no client to wait for; correct it, raise `kill_after`",
+        ],
+    },
+    Attempt {
+        failed: Catalog::UNREAD_KEYS,
+        succeeded: Catalog::READ_KEYS,
+        failures_min: 1,
+        words: [
+            "a key like",
+            "was read after it was written, so those writes were not checked; have a client read them",
+        ],
+    },
+];
 
 /// What a campaign concludes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -101,10 +143,9 @@ impl Report {
                 "had no run in which {names} was reached and true; hunt for longer, change the \
                  workload, or exempt it with `may_not_reach`"
             ),
-            CampaignStatus::Finished if let Some(name) = self.step_that_only_fails() => format!(
-                "had no run in which the step `{name}` succeeded, although it failed in several; \
-                 correct it, or exempt it with `may_not_reach`"
-            ),
+            CampaignStatus::Finished if let Some(what) = self.attempt_that_only_fails() => {
+                format!("had no run in which {what}, or exempt it with `may_not_reach`")
+            }
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
                 let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
@@ -138,16 +179,19 @@ impl Report {
         (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
     }
 
-    /// Names a step of the runbook that keeps failing, so that what follows it has not been tested.
-    fn step_that_only_fails(&self) -> Option<&str> {
+    /// Names something that keeps failing, so that what follows it has not been tested.
+    fn attempt_that_only_fails(&self) -> Option<String> {
         if self.findings.iter().any(|it| it.finding.counts()) {
             return None;
         }
         let stats = &self.totals.stats;
         stats.iter().find_map(|(statistic, runs)| {
-            let name = statistic.strip_prefix(Catalog::FAILED_STEP)?;
-            let has_succeeded = stats.contains_key(&format!("{}{name}", Catalog::FINISHED_STEP));
-            (runs.total >= FAILED_STEP_RUNS_MIN && !has_succeeded).then_some(name)
+            let (attempt, name) =
+                ATTEMPTS.iter().find_map(|it| Some((it, statistic.strip_prefix(it.failed)?)))?;
+            let has_succeeded = stats.contains_key(&format!("{}{name}", attempt.succeeded));
+            let [before, after] = attempt.words;
+            (runs.total >= attempt.failures_min && !has_succeeded)
+                .then(|| format!("{before} `{name}` {after}"))
         })
     }
 

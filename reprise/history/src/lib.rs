@@ -25,6 +25,7 @@ mod ledger;
 mod logs;
 mod promises;
 mod queues;
+mod read_back;
 mod registers;
 mod report;
 mod run;

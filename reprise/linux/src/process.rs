@@ -62,6 +62,13 @@ impl Process {
         Running::handle(&mut self.0, host, |running| running.terminate(signal));
     }
 
+    /// Whether it has been asked to stop, and has no client for which it may be waiting.
+    pub fn is_slow_to_stop(&mut self, host: &mut dyn Host) -> bool {
+        let mut is_slow = false;
+        Running::handle(&mut self.0, host, |running| is_slow = running.is_slow_to_stop());
+        is_slow
+    }
+
     /// Kills the commands with this tag, and all that they have started.
     pub fn kill(&mut self, tag: u32, host: &mut dyn Host) {
         Running::handle(&mut self.0, host, |running| running.kill_spawned(tag));

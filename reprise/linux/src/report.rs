@@ -25,6 +25,11 @@ pub enum Report {
     },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
     Received,
+    /// A [spawned](crate::Spawn) command has read bytes from a socket, whichever machine sent them.
+    CommandReceived {
+        /// The tag that it was given.
+        tag: u32,
+    },
     /// It has asked the tester for a choice.
     Chose,
     /// A [spawned](crate::Spawn) command has ended.
@@ -48,6 +53,8 @@ pub enum Report {
         /// The interpreter's arguments.
         arguments: Vec<String>,
     },
+    /// It is Python, and is about to exit because of an exception, whatever it has printed.
+    EndedByException,
     /// It exited. The node's supervisor will start it again.
     Exited {
         /// The exit status.
@@ -74,6 +81,11 @@ pub enum Report {
     /// Some of its threads wait for each other, and nothing can wake them.
     Deadlock {
         /// The threads that wait.
+        stacks: Vec<Stack>,
+    },
+    /// It has taken a request to stop, and now all its threads wait for what cannot come.
+    StuckStopping {
+        /// Those threads.
         stacks: Vec<Stack>,
     },
     /// A thread has computed for as long as the simulator allows, and nothing shows whether it
@@ -139,6 +151,8 @@ pub enum Stream {
     Captured,
     /// The same, for a command of the user's, which may run at the same time.
     Visitor,
+    /// A file that seems to be a log, or to which an output has been redirected.
+    File,
 }
 
 /// A thread's call stack.

@@ -56,14 +56,34 @@ impl Catalog {
     pub const LOGGED_EXCEPTION: &str = "logged exception: ";
     /// So is a run in which a stage of the runbook's step with that name failed.
     pub const FAILED_STEP: &str = "step failed: ";
+    /// And one in which it failed before any fault that could explain that.
+    pub const FAILED_STEP_ALONE: &str = "step failed without faults: ";
     /// And one in which that step succeeded.
     pub const FINISHED_STEP: &str = "step succeeded: ";
+    /// A run in which the program with that name was killed, long after it was asked to stop.
+    pub const FAILED_STOP: &str = "did not stop: ";
+    /// One in which it stopped when asked.
+    pub const FINISHED_STOP: &str = "stopped: ";
+    /// A run that wrote keys with that start, and read none of them afterwards.
+    pub const UNREAD_KEYS: &str = "keys not read: ";
+    /// One that did read one.
+    pub const READ_KEYS: &str = "keys read: ";
 
     /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {
-        [Self::LATE_PROBE, Self::LOGGED_EXCEPTION, Self::FAILED_STEP, Self::FINISHED_STEP]
-            .iter()
-            .any(|it| stat.starts_with(it))
+        [
+            Self::LATE_PROBE,
+            Self::LOGGED_EXCEPTION,
+            Self::FAILED_STEP,
+            Self::FAILED_STEP_ALONE,
+            Self::FINISHED_STEP,
+            Self::FAILED_STOP,
+            Self::FINISHED_STOP,
+            Self::UNREAD_KEYS,
+            Self::READ_KEYS,
+        ]
+        .iter()
+        .any(|it| stat.starts_with(it))
     }
 
     /// Whether both may describe one system. Two packages can give theirs the same name.

@@ -30,6 +30,11 @@ pub enum Phase {
     Ending {
         began: Span,
     },
+    /// The singleton runs again, only to show whether the system replies. It was not written for that,
+    /// so nothing else that happens from now on is judged.
+    Encore {
+        began: Span,
+    },
 }
 
 #[derive(Default)]
@@ -39,7 +44,10 @@ pub struct Composer {
     first: Option<usize>,
     singleton: Option<usize>,
     last: Option<usize>,
-    has_singleton: bool,
+    /// The singleton, even once it has started.
+    chosen_singleton: Option<usize>,
+    /// Whether a last command judges the run.
+    has_last: bool,
     repeated: Vec<usize>,
     running: Vec<usize>,
     /// How many have started, after the first.
@@ -108,8 +116,16 @@ impl Composer {
         });
         let mut repeated = of_kinds(template, &[Kind::Parallel, Kind::Serial, Kind::Anytime]);
         repeated.retain(|&it| singleton.is_none() || !is_driver(it));
-        let has_singleton = singleton.is_some();
-        Composer { first, singleton, last, has_singleton, repeated, ..Composer::default() }
+        let (chosen_singleton, has_last) = (singleton, last.is_some());
+        Composer {
+            first,
+            singleton,
+            last,
+            chosen_singleton,
+            has_last,
+            repeated,
+            ..Composer::default()
+        }
     }
 
     /// Whether the first command has yet to end. No fault strikes until it has.
@@ -117,10 +133,31 @@ impl Composer {
         self.first.is_some() || self.running.iter().any(|&it| command(it).kind == Kind::First)
     }
 
-    /// The run's template, if it has no last command to judge recovery but has some that go on.
-    pub fn endless_template(&self) -> Option<&'static str> {
-        let repeated = self.repeated.first().filter(|_| self.last.is_none() && !self.has_singleton);
+    /// The run's template, if its drivers are of the kinds that go on.
+    pub fn repeated_template(&self) -> Option<&'static str> {
+        let repeated = self.repeated.first().filter(|_| self.chosen_singleton.is_none());
         repeated.map(|&it| &*command(it).template)
+    }
+
+    /// The same, if no last command judges recovery.
+    pub fn endless_template(&self) -> Option<&'static str> {
+        self.repeated_template().filter(|_| !self.has_last)
+    }
+
+    /// The path of the run's singleton, once all is over, if no last command has judged recovery. The
+    /// trial must allow for runs that lose theirs.
+    pub fn unjudged_singleton(&self) -> Option<&'static str> {
+        let singleton = command(self.chosen_singleton.filter(|_| self.awaited().is_none())?);
+        let may_lose_last = trial::note(|_| singleton.machine.0 < loaded().description.nodes);
+        (!self.has_last || may_lose_last == Some(true)).then_some(&singleton.path)
+    }
+
+    /// Has the singleton start again, unless it is running. Says how long that has been going on.
+    pub fn give_encore(&mut self, now: Span) -> Span {
+        let began = if let Phase::Encore { began } = self.phase { began } else { now };
+        self.phase = Phase::Encore { began };
+        self.singleton = self.chosen_singleton.filter(|it| !self.running.contains(it));
+        now - began
     }
 
     /// A command whose verdict the run must still wait for.
@@ -128,7 +165,11 @@ impl Composer {
         let is_optional =
             |it: usize| matches!(command(it).kind, Kind::Parallel | Kind::Serial | Kind::Anytime);
         let running = self.running.iter().copied().find(|&it| !is_optional(it));
-        running.or(self.last.filter(|_| self.started > 0))
+        running.or(self.last.filter(|_| self.started > 0)).filter(|_| !self.is_in_encore())
+    }
+
+    pub fn is_in_encore(&self) -> bool {
+        matches!(self.phase, Phase::Encore { .. })
     }
 
     pub fn ended(&mut self, place: usize) {
@@ -138,7 +179,7 @@ impl Composer {
     }
 
     /// A machine's commands die with its program.
-    pub fn booting(&mut self, machine: NodeId) {
+    pub fn lose_commands_of(&mut self, machine: NodeId) {
         for lost in
             Vec::from_iter(self.running.extract_if(.., |it| command(*it).machine == machine))
         {
@@ -146,7 +187,11 @@ impl Composer {
                 Kind::First => self.first = Some(lost),
                 Kind::Eventually | Kind::Finally => self.last = Some(lost),
                 Kind::Anytime => {}
-                _ => _ = self.last.take_if(|it| command(*it).kind == Kind::Finally),
+                _ if self.last.is_some_and(|it| command(it).kind == Kind::Finally) => {
+                    self.last = of_kinds(&command(lost).template, &[Kind::Eventually]).pop();
+                    self.has_last = self.last.is_some();
+                }
+                _ => {}
             }
         }
     }
@@ -159,6 +204,7 @@ impl Composer {
             Phase::AwaitingSetUp | Phase::Resting => None,
             Phase::Driving if self.is_setting_up() => self.first.take_if(is_own),
             Phase::Driving if self.singleton.is_some() => self.singleton.take_if(is_own),
+            Phase::Encore { .. } => self.singleton.take_if(is_own),
             Phase::Driving => {
                 let wait = self.start_some(machine, &mut orders, choose).err();
                 orders.ask_again_after = wait.unwrap_or(START_EVERY);

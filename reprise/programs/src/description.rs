@@ -75,8 +75,10 @@ pub struct Trial {
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
-    /// The templates with no last command of which that is true.
+    /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
+    /// The families of the keys that they wrote.
+    pub key_families: BTreeSet<String>,
     /// Whether a call or an assertion showed that the system serves.
     pub showed_work: bool,
     /// When a call first succeeded.

@@ -1,6 +1,7 @@
 //! A machine's process, as a node of the simulator.
 
 use crate::checks::exits::is_client;
+use crate::checks::stops::{self, Stops};
 use crate::composer::{self, Composer};
 use crate::description::Machine;
 use crate::finally::{self, FinalPhase};
@@ -27,6 +28,7 @@ pub const READY_CHECK: u32 = u32::MAX - 2;
 /// The tag of a [`Guest`].
 pub const GUEST: u32 = u32::MAX - 3;
 const READY_CHECK_TIMER: TimerId = TimerId(2);
+const STOP_TIMER: TimerId = TimerId(3);
 const READY_CHECK_EVERY: Span = Span::millis(250);
 const COMPOSER_TIMER: TimerId = TimerId(1);
 /// The composer takes choices as if it were this thread.
@@ -56,6 +58,7 @@ pub struct Pending {
     /// Those whose `ready_check` is running, or has succeeded.
     pub checking: BTreeSet<NodeId>,
     pub roles: Roles,
+    pub stops: Stops,
     pub composer: Composer,
     /// The words of the user's own command.
     pub visit: Vec<String>,
@@ -206,6 +209,17 @@ impl ProgramNode {
         }
     }
 
+    fn look_at_stop(&mut self, host: &mut dyn Host) {
+        let Some(process) = &self.process else { return };
+        host.set_timer(STOP_TIMER, stops::look_every());
+        let is_slow = process.borrow_mut().is_slow_to_stop(host);
+        // The operator's tools, and machines that a spare has replaced, go by a node's name too.
+        let mut pending = self.pending.borrow_mut();
+        if pending.processes.get(&self.node).map(Weak::as_ptr) == Some(Rc::as_ptr(process)) {
+            pending.stops.look(self.node, is_slow);
+        }
+    }
+
     fn run_visit(&mut self, host: &mut dyn Host) {
         let words = self.pending.borrow().visit.clone();
         let spawn = Spawn { tag: VISIT, output: Some(Stream::Visitor) };
@@ -321,6 +335,7 @@ impl Node for ProgramNode {
                 *self = ProgramNode::boot(self.node, host, &self.settings, self.pending.clone())
             }
             None if matches!(event, Event::Timer(READY_CHECK_TIMER)) => self.run_ready_check(host),
+            None if matches!(event, Event::Timer(STOP_TIMER)) => self.look_at_stop(host),
             None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
             None if matches!(event, Event::Timer(Errand::TIMER)) => self.run_guest(host),
             None if matches!(event, Event::Timer(Visit::TIMER)) => self.run_visit(host),
@@ -334,6 +349,7 @@ impl Node for ProgramNode {
     fn terminate(&mut self, host: &mut dyn Host) {
         let signal = loaded().description.machines[self.node.index()].stop_signal;
         self.with_process(host, |process, host| process.ask_to_stop(signal, host));
+        self.look_at_stop(host);
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {

@@ -115,7 +115,7 @@ fn writing(script: &str, status: i32) -> serde_json::Value {
 fn assertions_are_read_wherever_the_sdks_variables_lead() {
     let (file, folder) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "ANTITHESIS_OUTPUT_DIR");
     for (keys, script) in [
-        (format!("env.{folder} = '/out'"), format!("mkdir /out; echo $R >${folder}/sdk.jsonl")),
+        (format!("env.{folder} = '/out'"), format!("echo $R >${folder}/sdk.jsonl")),
         (format!("env.{file} = 'own.json'"), format!("echo $R >${file}")),
         (format!("env.{file} = '/dev/null'"), format!("echo $R >${file}")),
         (format!("env.{file} = '/dev/stdout'"), format!("echo $R >${file}")),
@@ -159,4 +159,10 @@ fn short_runs_count_an_assertion_that_only_a_fault_brings_to_light() {
     let hunt = "hunt --guided --budget 1 --jobs 1";
     assert!(text(&run(&system("", ":", &unmet), 2, hunt)["error"]).contains("`it adds up`"));
     run(&system("", ":", &format!("{unmet}; {met}")), 0, hunt);
+}
+
+#[test]
+fn faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name() {
+    let late = r#"sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
+    run(&system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$"), 0, HUNT);
 }

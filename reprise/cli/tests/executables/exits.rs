@@ -133,3 +133,32 @@ fn check_python(arguments: &[&str], first_way: usize) {
         assert_eq!(symptom, json!(expected), "way {way}");
     }
 }
+
+#[test]
+fn a_death_that_is_logged_to_a_file_is_found_and_data_in_one_is_not() {
+    let logging = |text: &str, status| {
+        let script = r#"printf '%s\n' "$0" >>server.log; exec sleep 999"#;
+        violation(&machine("node", "/bin/sh", &["-c", script, text]), status)["symptom"].clone()
+    };
+    assert_eq!(logging(JAVA, 1), "java.lang.IllegalStateException at Bank.audit(Bank.java:12)");
+    assert_eq!(logging("panic: no key\n[signal]\n\ngoroutine 1 [running]:", 1), "no key");
+    logging("set k\npanic: no key", 0);
+    logging(JAVA.split_once("\" ").unwrap().1, 0);
+}
+
+#[test]
+fn pythons_own_handler_hides_no_uncaught_exception() {
+    let python = |script: &str, status| {
+        let script = format!(
+            "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n{script}"
+        );
+        violation(&machine("node", PYTHON, &["-S", "-c", &script]), status)["symptom"].clone()
+    };
+    let hook = |body| format!("import traceback\nsys.excepthook = lambda *it: {body}\n[][0]");
+    let to_file = "traceback.print_exception(*it, file=open('errors', 'a', 1))";
+    assert_eq!(python(&hook(to_file), 1), "IndexError at <string>:6");
+    assert_eq!(python(&hook("print('oh dear')"), 1), "uncaught exception");
+    for on_purpose in ["sys.exit(1)", "sys.exit('the lease is lost')", "os._exit(1)"] {
+        python(on_purpose, 0);
+    }
+}

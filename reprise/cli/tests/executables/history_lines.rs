@@ -147,3 +147,17 @@ fn a_childs_unfinished_line_is_not_completed_by_its_parent() {
     let script = format!("(echo history: 2 read k; printf 'history: 2 ok n'); echo again; {READ}");
     run(&system(&script, ""), 0, "replay 1");
 }
+
+#[test]
+fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
+    let write = |key| format!("echo history: 1 write {key} v; echo history: 1 ok; sleep 0.1; ");
+    let read = |key| format!("echo history: 1 read {key}; echo history: 1 ok v; ");
+    let hunt = |script: String, status| {
+        let workdir = system(&format!("n=$((n+1)); {script}{READ}"), "");
+        run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string()
+    };
+    assert!(hunt(write("x"), 2).contains("was read after it was written"));
+    let both = write("x") + &read("x") + &write("order:$n");
+    assert!(hunt(both.clone(), 2).contains("`order*`"));
+    hunt(both + &read("order:1"), 0);
+}

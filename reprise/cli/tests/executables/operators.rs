@@ -143,3 +143,23 @@ fn a_system_that_loses_a_disk_after_a_recovery_may_wait_for_one_more() {
     replay("emptied_awaits_order", &[], 1);
     replay("emptied_never_serves", &step, 1);
 }
+
+#[test]
+fn a_step_that_only_hangs_or_fails_with_no_fault_to_blame_is_no_pass() {
+    let hunt = |script: &str, status| {
+        let step = format!(
+            "[[operator]]\nname = 'look'\nstages = [{{ beside = {{ program = 'bash', args = ['-c', '{script}'] }} }}]"
+        );
+        let profile = "duration = '6s'\nonly_faults = ['operator']\nfaults.operator = { percent = 100, every = '1s', lasts = '3s' }";
+        let workdir =
+            steering::system(&(steering::machine("node", "server", "-1") + &step), profile);
+        run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string()
+    };
+    for script in ["sleep 999", "false"] {
+        assert!(hunt(script, 2).contains("the step `look`"));
+    }
+    hunt(
+        "while :; do (exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 0.1 <&3); sleep 0.3; done",
+        0,
+    );
+}

@@ -67,6 +67,16 @@ fn a_ring_of_tail_calls_that_seldom_changes_function_goes_by_the_first_of_their_
     assert_eq!(run(&system(source, ""), 1, "replay 1")["violation"]["symptom"], "in first");
 }
 
+#[test]
+#[should_panic(expected = "SIGABRT in main")]
+fn known_issue_a_program_that_checks_code_which_it_runs_is_blamed() {
+    let source = r#"
+        extern const volatile unsigned char checked[];
+        __asm__(".pushsection .text; checked: .cfi_startproc; mov $39, %eax; syscall; ret; .cfi_endproc; .popsection");
+        int main(void) { ((void (*)(void))checked)(); if (checked[0] != 0xb8 || checked[5] != 0x0f) abort(); pause(); }"#;
+    run(&system(source, ""), 2, "replay 1");
+}
+
 /// Replays a node that runs some code just before the planned end. The trial run does not.
 #[track_caller]
 fn ending_with(code: &str, status: i32) -> Value {
@@ -139,6 +149,17 @@ fn a_run_waits_for_the_computations_that_began_before_its_planned_end() {
 
 mod slow {
     use super::*;
+
+    #[test]
+    fn a_long_machine_of_tail_calls_that_has_a_last_state_is_no_hang() {
+        let source = "
+            void step(long), done(long);
+            void (*volatile states[])(long) = {step, done};
+            __attribute__((noipa)) void step(long left) { states[left == 0](left - 1); }
+            __attribute__((noipa)) void done(long left) { for (;;) pause(); }
+            int main(void) { step(9000000000); }";
+        run(&system(source, ""), 0, "replay 1");
+    }
 
     #[test]
     fn with_no_client_a_thread_that_spins_for_ever_beside_other_code_is_no_pass() {

@@ -63,3 +63,44 @@ fn nor_for_a_module_that_it_imports_only_after_a_fault() {
     let lacking = replay("crash", "", &script, "", 2);
     assert!(text(&lacking["symptom"]).ends_with("is not in the build"), "{lacking}");
 }
+
+#[test]
+fn a_hunt_in_which_a_program_never_stops_when_asked_is_incomplete() {
+    for (handler, status) in [("sleep 999", 2), ("sleep 20; exit", 0), ("", 0)] {
+        let (workdir, script) =
+            (Workdir::new(), format!("trap '{handler}' TERM; while :; do sleep 1; done"));
+        let profile = "duration = '2s'\ncalm = '2s'\nonly_faults = ['terminate']\nfaults.terminate.every = '500ms'";
+        let node = format!("[[node]]\nprogram = 'sh'\nargs = {}", json!(["-c", script]));
+        workdir.write("reprise.toml", &format!("{node}\n[profile]\n{profile}"));
+        let error = run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string();
+        assert_eq!(error.contains("`sh` stopped on SIGTERM"), status == 2, "{error}");
+    }
+}
+
+/// One worker holds the queue's lock while it waits for a job. The argument says how many get one.
+const POOL: &str = "#include <pthread.h>
+    #include <semaphore.h>
+    sem_t stop, jobs; pthread_mutex_t queue; pthread_t workers[2];
+    void ask_to_stop(int signal) { sem_post(&stop); }
+    void *work(void *unused) { pthread_mutex_lock(&queue); while (sem_wait(&jobs)); pthread_mutex_unlock(&queue); }
+    int main(int count, char **words) {
+        sem_init(&stop, 0, 0), sem_init(&jobs, 0, 0), signal(15, ask_to_stop);
+        for (int it = 0; it < 2; it++) pthread_create(&workers[it], 0, work, 0);
+        while (sem_wait(&stop));
+        for (int it = 0; it < atoi(words[1]); it++) sem_post(&jobs);
+        for (int it = 0; it < 2; it++) pthread_join(workers[it], 0);
+    }";
+
+#[test]
+fn an_idle_pool_is_no_deadlock_but_one_that_sigterm_does_not_end_is_a_hang() {
+    for (jobs, status, symptom) in [(2, 0, None), (1, 1, Some("as it stops, in main and work"))] {
+        let workdir = Workdir::new();
+        crate::compile_source(&workdir, POOL, &["-w", "-o", "pool"]);
+        let profile = "only_faults = ['terminate']\nfaults.terminate.every = '2s'";
+        workdir.write(
+            "reprise.toml",
+            &format!("[[node]]\nprogram = './pool'\nargs = ['{jobs}']\n[profile]\n{profile}"),
+        );
+        assert_eq!(run(&workdir, status, "replay 1")["violation"]["symptom"], json!(symptom));
+    }
+}

@@ -84,10 +84,18 @@ fn a_template_that_cannot_work_is_refused() {
     assert!(text(&run(&workdir, 2, "build")["error"]).contains("sleep infinity"));
 }
 
-/// Hunts with one command that tolerates errors, and a node that runs this after a restart.
+const HUNT: &str = "hunt --seeds 0..6 --jobs 1 --no-shrink";
+/// It tolerates errors.
+const ASK: &str = "(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3); true";
+
 fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::Value {
-    let ask = "#!/bin/bash\n(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3); true\n";
-    let workdir = with_commands([(name, ask.into())]);
+    run(&restarting(&[(name, ASK)], after_restart), status, HUNT)
+}
+
+/// A system with these commands, and a node that runs this after a restart.
+fn restarting(commands: &[(&str, &str)], after_restart: &str) -> Workdir {
+    let workdir =
+        with_commands(commands.iter().map(|&(name, it)| (name, format!("#!/bin/bash\n{it}\n"))));
     let node = format!(
         "[[node]]\nprogram = 'sh'\nargs = ['-c', 'test -e mark && {after_restart}; : >mark; \
                         exec /guest server -1']\n"
@@ -100,7 +108,7 @@ fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::V
         "reprise.toml",
         &format!("recover_within = '8s'\nread_only.'/guest' = 'guest'\n{machines}{profile}"),
     );
-    run(&workdir, status, "hunt --seeds 0..6 --jobs 1 --no-shrink")
+    workdir
 }
 
 #[test]
@@ -111,7 +119,42 @@ fn with_no_last_command_the_drivers_must_be_served_again() {
 }
 
 #[test]
-#[should_panic(expected = "seeds_checked")]
-fn known_issue_nothing_judges_recovery_after_a_singleton_with_no_last_command() {
-    hunt_with_only("a/singleton_driver_s", "sleep 9999", 1);
+fn with_no_last_command_a_singleton_must_be_served_again() {
+    for recovery in ["true", "sleep 6"] {
+        hunt_with_only("a/singleton_driver_s", recovery, 0);
+    }
+    let hunt = hunt_with_only("a/singleton_driver_s", "sleep 9999", 1);
+    assert_eq!(hunt["findings"][0]["symptom"], "no replies");
+}
+
+#[test]
+fn a_singleton_is_not_blamed_for_being_run_again() {
+    for script in [
+        format!("mkdir once || kill -ABRT $$; {ASK}"),
+        format!("mkdir once || echo 'panic: twice'; {ASK}"),
+    ] {
+        run(&restarting(&[("a/singleton_driver_s", &script)], "true"), 0, HUNT);
+    }
+}
+
+#[test]
+fn drivers_on_a_node_must_be_served_again_even_if_its_crash_cancels_the_last_command() {
+    let driver = format!("{ASK}; sleep 0.3");
+    for last in ["a/helper_h", "a/finally_f"] {
+        for (recovery, status) in [("true", 0), ("sleep 9999", 1)] {
+            let workdir = restarting(&[("a/serial_driver_s", &driver), (last, "true")], recovery);
+            crate::roots::shell(
+                &workdir,
+                "mkdir -p root/opt/antithesis/test; chmod +x v1/a/*; cp -r v1 root/opt/antithesis/test
+                cp --parents -L guest /bin/sh /bin/bash /bin/sleep $(ldd /bin/bash | grep -o '/[^ ]*') root",
+            );
+            let file = workdir.read("reprise.toml").replace(CLIENT, "");
+            let (_, node) = file.split_once("[[node]]").unwrap();
+            workdir.write(
+                "reprise.toml",
+                &format!("recover_within = '8s'\nwarm_up = '1s'\n[[node]]\nroot = 'root'{node}"),
+            );
+            run(&workdir, status, HUNT);
+        }
+    }
 }

@@ -5,6 +5,8 @@ use crate::{compile_source, run};
 use serde_json::{Value, json};
 
 const NO_FAULTS: &str = "only_faults = []";
+/// Some of the programs write one key and read another.
+const UNREAD: &str = "may_not_reach = [\"*\"]\n";
 const CRASHES: &str =
     "only_faults = [\"crash\"]\nfaults.crash = { percent = 100, every = \"100ms\" }";
 
@@ -58,7 +60,7 @@ fn a_client_that_printed_a_history_without_faults_must_print_one_in_every_run() 
 
 #[test]
 fn a_stuck_writer_or_reader_is_found_although_the_other_goes_on() {
-    let idle = machine("node", &["idle"]);
+    let idle = UNREAD.to_owned() + &machine("node", &["idle"]);
     hunt(&system(&(idle.clone() + &machine("client", &["threads"])), NO_FAULTS), 0);
     // It is stuck before the calm, or after its middle.
     for turns in [20, 170] {
@@ -74,7 +76,7 @@ fn a_stuck_writer_or_reader_is_found_although_the_other_goes_on() {
 fn a_call_that_faults_left_unanswered_is_held_against_a_program_only_if_it_makes_many() {
     let pauses = "only_faults = [\"pause\"]\n\
                   faults.pause = { percent = 100, every = \"200ms\", lasts = \"2s\" }";
-    hunt(&system(&machine("node", &["write_once"]), pauses), 0);
+    hunt(&system(&(UNREAD.to_owned() + &machine("node", &["write_once"])), pauses), 0);
     let hunt = hunt(&system(&machine("node", &["threads_stuck_after_restart"]), CRASHES), 1);
     assert_eq!(hunt["findings"][0]["symptom"], "writes stuck");
 }

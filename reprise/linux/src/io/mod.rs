@@ -130,8 +130,8 @@ pub(crate) struct Io {
     locks: Vec<locks::Lock>,
 
     /// The unfinished line of each stream of output.
-    lines: [Vec<u8>; 5],
-    lines_begun_by: [Option<crate::kernel::ProcessId>; 5],
+    lines: [Vec<u8>; 6],
+    lines_begun_by: [Option<crate::kernel::ProcessId>; 6],
     sdk: sdk::SdkOutput,
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
@@ -148,6 +148,10 @@ pub(crate) struct Io {
 }
 
 impl Io {
+    pub fn is_channel(&self, id: ObjectId) -> bool {
+        self.objects.get(id).is_some_and(|it| matches!(it.kind, Kind::Channel(_)))
+    }
+
     pub fn new(machine: &mut dyn Machine) -> Io {
         let kept = machine.volatile_state().get_or_insert_with(|| Arc::new(Volatile::default()));
         let volatile: Arc<Volatile> = kept.clone().downcast().expect("only this crate sets it");

@@ -1,5 +1,6 @@
 //! What a program prints, cut into lines.
 
+use super::{Kind, ObjectId};
 use crate::kernel::{ProcessId, Running};
 use crate::{HISTORY_PREFIX, Report, Stream};
 
@@ -20,7 +21,41 @@ fn text_of(line: &[u8]) -> String {
     text
 }
 
+fn is_named_like_log(path: &str) -> bool {
+    let has =
+        |word: &[u8]| path.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
+    ["log", "err", "crash", ".out", ".txt"].iter().any(|it| has(it.as_bytes()))
+}
+
 impl Running<'_> {
+    /// Shows the checks the text that goes to a log's file, since a program's last words may be there.
+    pub(super) fn note_write_to_file(&mut self, id: ObjectId, bytes: &[u8]) {
+        let Kind::File(file) = &self.io.objects[id].kind else { return };
+        if !bytes.contains(&0)
+            && (self.object_of(libc::STDERR_FILENO) == Ok(id) || is_named_like_log(&file.path))
+            && str::from_utf8(bytes).is_ok()
+            && self.own_spawn().is_none_or(|it| it.output.is_none())
+        {
+            self.print(Stream::File, bytes);
+        }
+    }
+
+    /// Whether Python, which is exiting with status 1, got there by returning from its `main`. When it
+    /// runs a file or a command, only an exception does that: `sys.exit` exits from within.
+    pub fn is_ended_by_exception(&self) -> bool {
+        let process = self.process();
+        let is_option = |it: &&String| it.starts_with('-') && !it.contains(['c', 'm']);
+        crate::image::file_name(&process.program).starts_with("python3")
+            && process
+                .arguments
+                .iter()
+                .skip(1)
+                .find(|it| !is_option(it))
+                .is_some_and(|it| it.ends_with(".py") || it == "-c")
+            && self.functions(self.current).any(|it| it.contains("__libc_start"))
+            && !self.functions(self.current).any(|it| it.contains("Py"))
+    }
+
     pub(super) fn print(&mut self, stream: Stream, bytes: &[u8]) {
         self.hash(xxhash_rust::xxh3::xxh3_64(bytes));
         if stream == Stream::Sdk {
@@ -42,7 +77,9 @@ impl Running<'_> {
 
     /// Reports the lines that were left unfinished.
     pub fn flush_output(&mut self) {
-        [Stream::Stdout, Stream::Stderr, Stream::Sdk].into_iter().for_each(|it| self.flush(it));
+        [Stream::Stdout, Stream::Stderr, Stream::Sdk, Stream::File]
+            .into_iter()
+            .for_each(|it| self.flush(it));
     }
 
     /// Keeps what others print from completing a history's line whose process has ended.

@@ -322,6 +322,20 @@ impl Running<'_> {
     }
 
     #[inline]
+    /// Whether the other end still keeps open a connection that a program has accepted.
+    pub fn has_clients(&mut self) -> bool {
+        let objects = &self.io.objects;
+        let is_in_backlog = |id| {
+            objects
+                .iter()
+                .any(|(_, it)| matches!(&it.kind, Kind::Listener(all) if all.contains(&id)))
+        };
+        let mut accepted =
+            objects.find_all(|it| matches!(it.kind, Kind::Tcp(it) if it.is_accepted));
+        accepted.retain(|&id| !is_in_backlog(id));
+        accepted.into_iter().any(|id| self.connection_events(id) & EPOLLRDHUP == 0)
+    }
+
     pub(super) fn connection_events(&mut self, id: ObjectId) -> i32 {
         let Connection { socket, has_reported_error, input_shut, .. } = *self.connection(id);
         let state = self.machine().socket_state(socket);

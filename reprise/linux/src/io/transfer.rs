@@ -251,6 +251,9 @@ impl Running<'_> {
     /// Tells the checks that something has come from an address, if that is another machine's.
     pub(super) fn report_input(&mut self, from: Option<SocketAddr>) {
         const INTERVAL: u64 = 100_000_000;
+        if let Some(spawn) = from.and(self.own_spawn()) {
+            self.host.emit(&crate::Report::CommandReceived { tag: spawn.tag });
+        }
         if self.clock.monotonic >= self.io.next_report_of_input
             && from.is_some_and(|from| self.machine_at(from.ip()) != Some(self.node))
         {
@@ -280,6 +283,7 @@ impl Running<'_> {
         }
         if let Kind::File(_) = self.io.kind(id) {
             let written = self.write_file(id, transfer, bytes)?;
+            self.note_write_to_file(id, &bytes[..(written.end - written.start) as usize]);
             return self.sync_if_asked(id, transfer, written);
         }
         let done = self.call().progress.min(bytes.len());

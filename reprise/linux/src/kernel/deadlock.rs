@@ -89,15 +89,22 @@ impl Running<'_> {
     /// another to end. Without that last, the program may have parked itself on purpose.
     pub(super) fn check_for_total_deadlock(&mut self) {
         const LOCKS: [&str; 5] = ["_contended", "lock_slow", "mutex_lock", "rdlock", "wrlock"];
-        let threads = self.threads.iter().map(|(id, _)| id);
+        let threads = || self.threads.iter().map(|(id, _)| id);
         let joins =
             |id| self.threads.iter().any(|(_, it)| Some(it.clear_on_exit) == self.futex_of(id));
-        // The thread that is joined may be waiting for a handler to tell it to stop.
-        let may_be_told = self.processes.iter().any(|(_, it)| it.signals.awaits_requests());
-        if threads.clone().all(|id| self.futex_of(id).is_some())
-            && threads.clone().any(|id| joins(id) && !may_be_told || self.is_inside(id, &LOCKS))
+        let waits_for_another = |id| joins(id) || self.is_inside(id, &LOCKS);
+        // A handler can wake a parked thread, for which the others may be waiting.
+        let may_be_told = || {
+            self.processes.iter().any(|(_, it)| it.signals.awaits_requests())
+                && !threads().all(waits_for_another)
+        };
+        if threads().all(|id| self.futex_of(id).is_some())
+            && threads().any(waits_for_another)
+            && !may_be_told()
         {
-            self.report_deadlock(threads.collect());
+            self.report_deadlock(threads().collect());
+        } else {
+            self.check_for_stuck_stop();
         }
     }
 

@@ -144,6 +144,7 @@ impl Kernel {
                 _ => is_closed = false,
             }
         }
+        let is_closed = is_closed && !self.may_find_way_out(&instructions);
         (self.stack_of_loop(self.frames_below(self.current, top), &instructions), is_closed)
     }
 

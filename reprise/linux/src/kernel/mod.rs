@@ -32,6 +32,7 @@ mod signal_frames;
 mod signals;
 mod split_updates;
 mod stacks;
+mod stopping;
 mod system_info;
 pub(crate) mod tester_calls;
 mod time;

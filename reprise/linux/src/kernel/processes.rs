@@ -348,6 +348,14 @@ impl Running<'_> {
         true
     }
 
+    /// The spawned command that the current process is part of.
+    pub fn own_spawn(&self) -> Option<Spawn> {
+        let is_own = |id: ProcessId| {
+            self.processes.get(id).is_some_and(|it| it.session == self.process().session)
+        };
+        self.spawned.iter().find(|it| is_own(*it.0)).map(|it| *it.1)
+    }
+
     pub fn kill_spawned(&mut self, tag: u32) {
         for (id, _) in Vec::from_iter(self.spawned.extract_if(.., |_, it| it.tag == tag)) {
             let session = self.processes[id].session;
@@ -382,6 +390,10 @@ impl Running<'_> {
             }
         };
         if !self.blame_refusal(&report) {
+            if matches!(report, Report::Exited { code: 1, .. }) && self.is_ended_by_exception() {
+                self.flush_output();
+                self.host.emit(&Report::EndedByException);
+            }
             self.halt(&report);
             self.host.exit(format_args!("{reason}"));
         }

@@ -21,6 +21,8 @@ pub const NO_WORK: &str = "no work shown";
 const NO_REPLIES: &str = "no replies";
 /// So many calls of one kind may fail in a row late in the calm. The last may not have had the time.
 const FAILURES_MAX: usize = 2;
+/// A singleton that takes longer to get its first reply is not run again.
+const ENCORE_IN_TRIAL: Span = Span::secs(30);
 const LENGTHENING_MIN: Span = Span::millis(100);
 
 /// What this check needs to know of a call.
@@ -70,6 +72,8 @@ pub struct Liveness {
     pub had_faults: bool,
     /// The run's template, if it has no last command and so its drivers must show recovery.
     pub driving_template: Option<&'static str>,
+    /// When a test command last got input, even from its own machine.
+    pub command_received: Option<Span>,
 }
 
 fn clients() -> impl Iterator<Item = NodeId> {
@@ -95,6 +99,7 @@ impl Liveness {
             asserted: BTreeSet::new(),
             had_faults: false,
             driving_template: None,
+            command_received: None,
         }
     }
 
@@ -241,9 +246,25 @@ impl Liveness {
         clients().any(|client| self.received.get(&client) >= Some(&self.recovered_by))
     }
 
+    fn are_commands_served(&self) -> bool {
+        self.command_received >= Some(self.recovered_by) || self.has_late_input()
+    }
+
+    /// How long a singleton may be run again for a reply, if it has to be.
+    pub fn patience_for_encore(&self, singleton: &str) -> Option<Span> {
+        let (description, calm) = (&loaded().description, self.first_end - self.calm_at);
+        match trial::note(|_| ()) {
+            _ if self.are_commands_served() => None,
+            Some(()) => self.command_received.and(Some(ENCORE_IN_TRIAL)),
+            None => (description.trial.served_templates.contains(singleton))
+                .then(|| ENCORE_IN_TRIAL + description.recover_within.saturating_sub(calm)),
+        }
+    }
+
     /// Drivers tolerate errors, so the sign of life is input, if they had that without faults.
-    fn check_drivers_are_served(&self, template: &str) -> Result<(), Violation> {
-        if self.has_late_input() {
+    /// `template` may also be the path of a singleton.
+    pub fn check_drivers_are_served(&self, template: &str) -> Result<(), Violation> {
+        if self.are_commands_served() {
             trial::note(|trial| trial.served_templates.insert(template.into()));
         } else if loaded().description.trial.served_templates.contains(template) {
             let summary = format!(

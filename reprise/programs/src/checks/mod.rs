@@ -4,15 +4,21 @@ pub mod assertions;
 pub mod computations;
 pub mod disk_model;
 mod exceptions;
+mod excuses;
 pub mod exits;
 pub mod flushing;
+pub mod keys;
 pub mod left_out;
 pub mod liveness;
 mod logged;
+mod logs;
+mod panics;
 pub mod service;
 pub mod steps;
+pub mod stops;
 pub mod stray_lines;
 pub mod threads;
+mod wording;
 
 use reprise::{Inspector, NodeId, Violation};
 

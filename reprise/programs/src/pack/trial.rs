@@ -15,7 +15,7 @@ use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
-use reprise::{Profile, Span};
+use reprise::{Inspector, Profile, Span};
 use reprise_plan::{Outcome, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -23,6 +23,9 @@ use xxhash_rust::xxh3::xxh3_128;
 
 /// The build's command that makes the run, and prints what it saw as JSON.
 pub const COMMAND: &str = "trial";
+
+/// A system that has had so many events is at work, and not waiting to be set up.
+const WAITING_EVENTS_MAX: u64 = 20_000;
 
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
@@ -80,9 +83,13 @@ pub fn note_sdk_line(line: &str) {
 
 /// How much longer to go on, if this is a trial. It must not miss the end of a set-up that outlasts
 /// its plan.
-pub fn wait_for_set_up(since_boot: Span) -> Option<Span> {
-    let description = &loaded().description;
-    let may_yet_call = note(|it| (it.uses_sdk || has_sought_sdk()) && !it.completed_setup)?;
+pub fn wait_for_set_up(world: &dyn Inspector) -> Option<Span> {
+    let (description, since_boot) = (&loaded().description, world.since_boot());
+    // A program may hide the SDK's name, so one that has yet to serve may still be setting up.
+    let is_waiting =
+        |it: &Trial| it.first_success.is_none() && world.event_number() < WAITING_EVENTS_MAX;
+    let may_yet_call =
+        note(|it| (it.uses_sdk || has_sought_sdk() || is_waiting(it)) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
     (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
         .then(|| left.min(since_boot))

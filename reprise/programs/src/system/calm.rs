@@ -2,7 +2,7 @@
 
 use super::Programs;
 use crate::checks::liveness::LIVENESS;
-use crate::checks::steps;
+use crate::checks::{steps, stops};
 use crate::composer::Phase;
 use crate::finally::{self, FinalPhase};
 use crate::loaded::loaded;
@@ -22,7 +22,7 @@ impl Programs {
             world.reports(LIVENESS.0)
         } else {
             self.is_live = true;
-            if let Some(more) = trial::wait_for_set_up(world.since_boot()) {
+            if let Some(more) = trial::wait_for_set_up(world) {
                 return Some(more);
             }
             !description.trial.has_final_calls && self.check_all_was_tested(world).is_err()
@@ -59,6 +59,27 @@ impl Programs {
         let phase =
             pending.final_phase.get_or_insert_with(|| FinalPhase::new(now, self.history.history()));
         finally::more_time(now - phase.began)
+    }
+
+    pub(super) fn time_for_stops(&mut self, world: &dyn Inspector) -> Option<Span> {
+        let has_time = world.now() < self.liveness.calm_at + loaded().description.recover_within;
+        (has_time && self.is_live && self.pending.borrow().stops.is_undecided())
+            .then(stops::look_every)
+    }
+
+    /// A singleton may have ended before the faults did, so it is run again until it gets a reply.
+    pub(super) fn time_for_encore(&mut self, world: &dyn Inspector) -> Option<Span> {
+        const AGAIN_WITHIN: Span = Span::secs(5);
+        let is_wanted = self.is_live
+            && !self.is_held_back
+            && world.reports(LIVENESS.0)
+            && self.is_judged_by_test_commands()
+            && finally::commands().next().is_none();
+        let composer = &mut self.pending.borrow_mut().composer;
+        let singleton = composer.unjudged_singleton().filter(|_| is_wanted)?;
+        let patience = self.liveness.patience_for_encore(singleton)?;
+        let waited = composer.give_encore(world.now());
+        (waited < patience).then(|| waited.clamp(finally::POLL_EVERY, AGAIN_WITHIN))
     }
 
     /// A run that fails anyway need not wait for them.

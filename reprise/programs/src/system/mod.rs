@@ -8,7 +8,7 @@ use crate::checks::exits::Exits;
 use crate::checks::left_out::LeftOut;
 use crate::checks::liveness::Liveness;
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{assertions, disk_model, flushing, steps, threads};
+use crate::checks::{assertions, disk_model, flushing, keys, steps, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
@@ -54,7 +54,8 @@ pub struct Programs {
     visit_output: Vec<String>,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
-    /// Statistics of steps, and of required assertions that the trial run did not declare.
+    tools: steps::Tools,
+    /// The statistics by which a hunt tells what none of its runs has tested.
     coverage: BTreeMap<String, u64>,
 }
 
@@ -145,6 +146,7 @@ impl System for Programs {
             left_out: LeftOut::default(),
             visit_output: Vec::new(),
             is_from_tool: false,
+            tools: steps::Tools::default(),
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
@@ -226,6 +228,10 @@ impl System for Programs {
             let composer = &mut self.pending.borrow_mut().composer;
             self.liveness.driving_template = composer.endless_template();
             if self.liveness.driving_template.is_none() {
+                // Another run may lose its last command, and then its drivers go on.
+                let is_served = self.liveness.command_received > Some(clients.now() / 2);
+                let served = composer.repeated_template().filter(|_| is_served);
+                trial::note(|trial| trial.served_templates.extend(served.map(String::from)));
                 composer.phase = Phase::Resting;
                 self.is_live = true;
             }
@@ -254,6 +260,8 @@ impl System for Programs {
             .or_else(|| self.time_for_test_commands(world))
             .or_else(|| self.time_for_final_commands(world))
             .or_else(|| self.time_for_computations(world))
+            .or_else(|| self.time_for_stops(world))
+            .or_else(|| self.time_for_encore(world))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
@@ -278,13 +286,16 @@ impl System for Programs {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        self.coverage.extend(steps::statistics(world));
+        self.coverage
+            .extend(self.tools.statistics(world).chain(keys::statistics(self.history.history())));
+        self.coverage.append(&mut self.pending.borrow_mut().stops.statistics);
         self.stray_lines.check()?;
         if trial::note(|_| ()).is_some() {
             flushing::check(&self.history, self.liveness.received.keys().copied())?;
         }
         let checked = bug_first(self.check_so_far(world), || {
             world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
+            self.check_encore().map_err(|stuck| self.with_cause(stuck))?;
             let unfinished = finally::next_command(&self.pending.borrow().finished);
             let awaited = self.pending.borrow().composer.awaited().map(composer::unfinished);
             if let Some(mut violation) = awaited.or(unfinished.map(finally::unfinished)) {
@@ -342,7 +353,7 @@ impl System for Programs {
         }
         self.history.stats(stats);
         stats.extend(self.coverage.clone());
-        stats.extend(self.exits.logged.clone());
+        stats.extend(self.exits.statistics());
         let started = self.pending.borrow().composer.started;
         stats.extend((started > 0).then(|| ("test_commands".into(), started)));
         stats.insert("log_lines".into(), self.log_lines);
@@ -423,9 +434,7 @@ impl Programs {
 
     /// The checks that are sound on any prefix of a run.
     fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        self.exits.report_panic(None)?;
-        self.exits.report_exception(None)?;
-        self.exits.report_logged(world, None)?;
+        self.exits.check_logs(world, false)?;
         self.check_histories(world)
     }
 
@@ -453,6 +462,12 @@ impl Programs {
         self.liveness.length = world.since_boot();
         self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
         self.liveness.check(&self.history)
+    }
+
+    fn check_encore(&self) -> Result<(), Violation> {
+        let composer = &self.pending.borrow().composer;
+        let singleton = composer.unjudged_singleton().filter(|_| composer.is_in_encore());
+        singleton.map_or(Ok(()), |it| self.liveness.check_drivers_are_served(it))
     }
 
     /// Says what is known of why the system does not serve.

@@ -15,33 +15,53 @@ use reprise::{Inspector, NodeId, Observation, Violation};
 use reprise_linux::{HISTORY_PREFIX, LongComputation, Report, Stream};
 use reprise_plan::{Catalog, FaultKind, Visit};
 
+fn counts_in_encore(report: &Report) -> bool {
+    matches!(
+        report,
+        Report::CommandReceived { .. }
+            | Report::CommandEnded { .. }
+            | Report::Unsupported { .. }
+            | Report::Line { stream: Stream::Visitor, .. }
+    )
+}
+
 impl Programs {
     pub(super) fn check(
         &mut self,
         world: &dyn Inspector,
         seen: Observation<'_>,
     ) -> Result<(), Violation> {
-        self.exits.report_panic(Some(world.now()))?;
-        self.exits.report_exception(Some(world.since_boot()))?;
-        self.exits.report_logged(world, Some(world.since_boot()))?;
+        self.exits.check_logs(world, true)?;
         if self.readiness.is_ready() {
             self.exits.end_set_up();
         }
-        if let Observation::Emitted { event, .. } = seen
+        if let Observation::Emitted { node, event } = seen
             && let Some(Report::Exited { .. } | Report::Killed { .. }) = event.downcast_ref()
         {
             self.pending.borrow_mut().has_ended = true;
+            if !self.is_from_tool {
+                self.pending.borrow_mut().stops.end(node, false);
+            }
         }
+        let is_encore = self.pending.borrow().composer.is_in_encore();
         match seen {
+            Observation::Emitted { event, .. }
+                if is_encore && !event.downcast_ref().is_some_and(counts_in_encore) =>
+            {
+                Ok(())
+            }
             Observation::Booting(node) => {
                 self.exits.booting(world, node);
                 self.history.restart(node);
                 self.stray_lines.booting(node);
                 self.pending.borrow_mut().roles.booting(node);
-                self.pending.borrow_mut().composer.booting(node);
+                self.pending.borrow_mut().composer.lose_commands_of(node);
+                self.pending.borrow_mut().stops.end(node, true);
                 Ok(())
             }
             Observation::Down { node, .. } => {
+                self.pending.borrow_mut().stops.end(node, true);
+                self.pending.borrow_mut().composer.lose_commands_of(node);
                 let finishes_upgrade =
                     loaded().description.finish_upgrades && world.now() == self.liveness.calm_at;
                 if finishes_upgrade {
@@ -103,6 +123,12 @@ impl Programs {
                     trial::note(|trial| trial.chose = true);
                     Ok(())
                 }
+                Some(Report::Line { stream: Stream::File, text, .. })
+                    if !assertions::is_record(text) =>
+                {
+                    self.exits.read_line_of_file(world, node, text);
+                    Ok(())
+                }
                 // One thread may end the process while another is half way through a line. What is
                 // left of that line could read as another key or value.
                 Some(Report::Line { text, is_whole: false, .. })
@@ -137,7 +163,18 @@ impl Programs {
                     self.pending.borrow_mut().finished.insert(node);
                     self.exits.check(world, node, report)
                 }
+                Some(&Report::CommandReceived { tag }) => {
+                    match tag {
+                        GUEST => self.tools.note_input(world),
+                        STATUS | READY_CHECK | VISIT => {}
+                        _ => self.liveness.command_received = Some(world.now()),
+                    }
+                    Ok(())
+                }
                 Some(Report::Received) => {
+                    if self.is_from_tool {
+                        self.tools.note_input(world);
+                    }
                     self.liveness.received.insert(node, world.now());
                     Ok(())
                 }
@@ -156,7 +193,7 @@ impl Programs {
     ) -> Result<(), Violation> {
         self.pending.borrow_mut().composer.ended(place);
         self.readiness.meet(Condition::FirstCommand);
-        if code == 0 {
+        if code == 0 || self.pending.borrow().composer.is_in_encore() {
             return Ok(());
         }
         self.check_so_far(world)?;

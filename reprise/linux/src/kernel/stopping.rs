@@ -1,0 +1,37 @@
+//! Whether a node that has been asked to stop has a reason not to have stopped yet.
+
+use super::{Kernel, MAIN, Running, Wait};
+use crate::Report;
+
+impl Kernel {
+    /// A program that ignores the signal has not begun to stop.
+    fn is_stopping(&self) -> bool {
+        let asked = self.stop_signal.zip(self.processes.get(MAIN));
+        !self.is_halted && asked.is_some_and(|(signal, main)| !main.signals.ignores(signal))
+    }
+
+    /// Whether only the node's own code could end this wait.
+    fn is_internal(&self, wait: Wait) -> bool {
+        match wait {
+            Wait::Futex { .. } | Wait::Child | Wait::Signal | Wait::Lock => true,
+            Wait::Object(id) => self.io.is_channel(id),
+            _ => false,
+        }
+    }
+}
+
+impl Running<'_> {
+    /// Called when no timer is set.
+    pub(super) fn check_for_stuck_stop(&mut self) {
+        if self.is_stopping()
+            && self.threads.iter().all(|(_, it)| it.wait.is_some_and(|it| self.is_internal(it)))
+        {
+            let stacks = self.threads.iter().map(|(id, _)| self.detailed_stack(id)).collect();
+            self.halt(&Report::StuckStopping { stacks });
+        }
+    }
+
+    pub fn is_slow_to_stop(&mut self) -> bool {
+        self.is_stopping() && !self.has_clients()
+    }
+}
