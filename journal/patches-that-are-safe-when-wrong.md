@@ -30,7 +30,7 @@ The symptoms are compared and not the traces, because a crash handler such as Re
 A `lock` prefix is now removed only where direct jumps lead, since that is done only for speed.
 
 ## What is left
-- A program that reads code which it also runs, as a checksum of itself does, sees the patches in both runs, and is blamed. Only execute-only pages or a full emulator could hide those.
+- A program that reads code which it also runs, as a checksum of itself does, sees the patches in both runs, and is blamed, unless [they had no effect](bugs/kt-40-self-test-is-blamed.md). Only execute-only pages or a full emulator could hide those.
 - A changed table that causes no failure is not noticed.
 - Under an emulator, what reads as a system call stays patched in the second run, since nothing else would stop a real call.
 - A program's data must end below 1.5 GiB, and its code below 500 MiB. It was 2 GiB for both.

@@ -37,6 +37,9 @@ pub enum Patches {
     Noting,
     /// Those that were noted.
     Noted,
+    /// Only those of them that reach the world. This stands for `Noted` if the others, which only
+    /// count, had no effect on the run.
+    Needed,
 }
 
 /// A listening socket, or one end of a connection. No ID is used twice in a run.

@@ -2,8 +2,11 @@
 
 use crate::loader::{Executable, LoadError, dependencies, rewrite};
 use crate::root::{Branch, Roots, Table, Tree};
+use reprise_host::Patches;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 
 /// Rewritten files, by the address of their bytes.
@@ -12,6 +15,8 @@ pub(crate) type Rewritten = BTreeMap<usize, Arc<Executable>>;
 /// The files that lie beneath the nodes' disks. Cloning an image is cheap.
 #[derive(Clone)]
 pub struct Image {
+    /// Whether the patches that only count had an effect on a run with [`Patches::Noting`].
+    pub(crate) counts_matter: Arc<AtomicBool>,
     pub(crate) roots: Arc<dyn Roots>,
     pub(crate) code: Arc<Rewritten>,
     /// What runs have rewritten, if that is kept.
@@ -19,6 +24,14 @@ pub struct Image {
 }
 
 impl Image {
+    /// A program that checks its own code sees every patch, so a run that confirms has as few as it can.
+    pub(crate) fn fewest(&self, patches: Patches) -> Patches {
+        match patches {
+            Patches::Noted if !self.counts_matter.load(Relaxed) => Patches::Needed,
+            other => other,
+        }
+    }
+
     /// Takes roots, and the executables and libraries in them that runs are expected to load, each
     /// with its path and what [`rewrite`] made of it. This makes real system calls, so do it once
     /// and before any run. Each run rewrites any others for itself.
@@ -34,7 +47,7 @@ impl Image {
                 .map_err(|error| LoadError::InFile { path: path.into(), source: error.into() })?;
             code.insert(bytes.as_ptr().addr(), Arc::new(executable));
         }
-        Ok(Image { roots, code: Arc::new(code), unexpected: None })
+        Ok(Image { roots, code: Arc::new(code), unexpected: None, counts_matter: Arc::default() })
     }
 
     /// The executables and libraries that it was made with.

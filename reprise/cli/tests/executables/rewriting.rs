@@ -68,8 +68,23 @@ fn a_ring_of_tail_calls_that_seldom_changes_function_goes_by_the_first_of_their_
 }
 
 #[test]
+fn a_program_that_checks_code_which_it_runs_is_not_blamed() {
+    let source = r#"
+        extern const volatile unsigned char checked[], copy[];
+        #define LOOP "mov $99, %ecx; 1: add $1000, %eax; imul %eax, %eax; dec %ecx; jnz 1b; ret"
+        __asm__(".pushsection .text; checked: .cfi_startproc; " LOOP "; .cfi_endproc; .data; copy: " LOOP "; .popsection");
+        int main(void) {
+            ((void (*)(void))checked)();
+            for (int at = 0; copy[at] != 0xc3; at++) if (checked[at] != copy[at]) abort();
+            pause();
+        }"#;
+    let hunt = run(&system(source, ""), 2, "hunt --seeds 0..2 --jobs 1");
+    assert_eq!(hunt["findings"][0]["symptom"], "data among a program's instructions");
+}
+
+#[test]
 #[should_panic(expected = "SIGABRT in main")]
-fn known_issue_a_program_that_checks_code_which_it_runs_is_blamed() {
+fn known_issue_a_program_that_checks_the_code_of_its_system_calls_is_blamed() {
     let source = r#"
         extern const volatile unsigned char checked[];
         __asm__(".pushsection .text; checked: .cfi_startproc; mov $39, %eax; syscall; ret; .cfi_endproc; .popsection");

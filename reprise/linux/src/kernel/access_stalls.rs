@@ -123,6 +123,7 @@ impl Running<'_> {
 
     #[cold]
     fn follow_fault(&mut self, fault: Option<AccessStall>) {
+        self.rely_on_counts();
         let (mut earlier, mut stopped) = (self.watching.take(), Vec::new());
         if let Some(earlier) = &mut earlier {
             stopped = std::mem::take(&mut earlier.stopped);

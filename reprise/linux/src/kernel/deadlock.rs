@@ -109,6 +109,7 @@ impl Running<'_> {
     }
 
     fn report_deadlock(&mut self, mut threads: Vec<ThreadId>) {
+        self.rely_on_counts();
         threads.sort_by_key(|&id| self.threads[id].ordinal);
         let stacks = threads.into_iter().map(|thread| self.detailed_stack(thread)).collect();
         self.halt(&Report::Deadlock { stacks });

@@ -165,6 +165,7 @@ impl Running<'_> {
     /// gives its latest exit.
     #[cold]
     pub(super) fn check_for_hang(&mut self) -> Exit {
+        self.rely_on_counts();
         let computation = &mut self.thread().computation;
         computation.slices += 1;
         let (slices, stuck_since) = (computation.slices, computation.stuck_since);
@@ -306,6 +307,7 @@ impl Running<'_> {
 
     /// The watchdog has stopped the current thread. That goes by CPU time, so it is no evidence.
     pub(super) fn report_lack_of_time(&mut self) {
+        self.rely_on_counts();
         let stack = self.stack(self.current);
         match self.loop_with_no_way_out() {
             Some(stack) if self.process().next_alarm().is_none() => {

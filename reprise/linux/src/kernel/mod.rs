@@ -289,7 +289,7 @@ impl Kernel {
         machine(host).allow_resident_bytes(memory_limits::RESIDENT_BYTES_MAX);
         Kernel {
             image: image.clone(),
-            patches: machine(host).patches(),
+            patches: image.fewest(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             root: command.root,

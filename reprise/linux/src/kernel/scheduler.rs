@@ -12,7 +12,8 @@ use super::short_sleeps::ShortSleeps;
 use super::{Answer, Kernel, NEVER, Running, Stop, ThreadId, Wait, machine};
 use crate::Report;
 use crate::sys::switch::Exit;
-use reprise_host::{Host, Interest, Span};
+use reprise_host::{Host, Interest, Patches, Span};
+use std::sync::atomic::Ordering::Relaxed;
 
 /// Work is counted in preemption points, and a system call counts as several.
 pub(super) const TIME_SLICE: u64 = 16_384;
@@ -47,6 +48,13 @@ pub(super) struct Scheduler {
 }
 
 impl Kernel {
+    /// Called when the run goes another way because of the patches that only count.
+    pub(super) fn rely_on_counts(&self) {
+        if self.patches == Patches::Noting {
+            self.image.counts_matter.store(true, Relaxed);
+        }
+    }
+
     /// Makes a thread runnable, unless it is.
     pub fn wake(&mut self, id: ThreadId) {
         if self.threads[id].wait.take().is_some() {
@@ -308,6 +316,7 @@ impl Running<'_> {
     /// Applies the fault that is due at this preemption point. Says whether the thread stops.
     #[cold]
     fn strike(&mut self) -> bool {
+        self.rely_on_counts();
         let (kernel, machine) = (&*self.kernel, machine(self.host));
         let describe = || kernel.describe_place();
         let stall = machine.preempt(!kernel.scheduler.runnable.is_empty(), &describe);
@@ -319,6 +328,7 @@ impl Running<'_> {
     }
 
     fn end_time_slice(&mut self) {
+        self.rely_on_counts();
         let cost = self.growing_cost();
         self.pay_for_slice(cost);
         self.note_slice_of_spinning();

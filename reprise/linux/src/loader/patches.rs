@@ -11,7 +11,7 @@
 
 use super::Executable;
 use super::elf::{Elf, Layout};
-use super::rewrite::is_system_call;
+use super::rewrite::{is_system_call, reaches_the_world};
 use crate::sys::PAGE;
 use crate::sys::pages::{self, Access};
 use reprise_host::Patches;
@@ -149,17 +149,19 @@ impl Executable {
         for section in elf.code() {
             let Some(original) = elf.bytes_at(&section) else { continue };
             let patches = self.stubs.patches.iter().filter(|it| section.contains(&it.start.into()));
-            // Without the backstop, a run that goes another way could make a real system call.
-            let must_stay = |Range { start, end }| {
-                let bytes = &original[(start - section.start) as usize..][..(end - start) as usize];
-                !crate::sys::traps::has_backstop() && bytes.windows(2).any(is_system_call)
+            let must_stay = |patch: &Patch| {
+                let bytes = &original[(patch.range().start - section.start) as usize..]
+                    [..patch.length.into()];
+                patch.has_run.load(Relaxed) && (choice != Patches::Needed || reaches_the_world(bytes))
+                    // Without the backstop, a run that goes another way could make a real system call.
+                    || !crate::sys::traps::has_backstop() && bytes.windows(2).any(is_system_call)
             };
             self.change_code(base, section.clone(), || {
-                if choice == Patches::Noted {
+                if choice != Patches::Noting {
                     pages::write(base + section.start, original);
                 }
                 for patch in patches {
-                    if patch.has_run.load(Relaxed) || must_stay(patch.range()) {
+                    if must_stay(patch) {
                         self.put(base, patch);
                     } else if choice == Patches::Noting {
                         pages::write(base + patch.range().start, &[TRAP]);

@@ -91,6 +91,15 @@ pub(super) fn is_system_call(bytes: &[u8]) -> bool {
     matches!(bytes, [0x0f, 0x05, ..] | [0xcd, 0x80, ..])
 }
 
+/// Whether some code would ask the real kernel or processor for something.
+pub(super) fn reaches_the_world(bytes: &[u8]) -> bool {
+    use Mnemonic::{Int, Rdtsc, Rdtscp, Syscall};
+    let mut code = Decoder::new(64, bytes, DecoderOptions::NONE).into_iter();
+    code.any(|it| {
+        matches!(it.mnemonic(), Int | Rdtsc | Rdtscp | Syscall) || asks_the_processor(&it)
+    })
+}
+
 /// The pages of code that can run with no backstop. The others hold something that was not
 /// rewritten and reads as a system call. That may be data, so it cannot simply be overwritten.
 pub(super) fn safe_pages(elf: &Elf, memory: &Layout, rewritten: &[Range<u64>]) -> Vec<Range<u64>> {
