@@ -127,8 +127,23 @@ pub trait File: Send + Sync {
         None
     }
 
-    /// Cuts the file short, or extends it with zeros.
+    /// Cuts the file short, or extends it with zeros, for which it takes room on the disk.
     fn resize(&self, size: u64) -> Result<(), DiskError>;
+
+    /// As [`resize`](Self::resize), but a file of a [`FileTree`](crate::FileTree) is extended with a
+    /// hole, which takes no room until it is written.
+    fn resize_sparsely(&self, size: u64) -> Result<(), DiskError> {
+        self.resize(size)
+    }
+
+    /// Takes room for these bytes, which may lie past the end, as part of another call. Only the
+    /// files of a [`FileTree`](crate::FileTree) heed it.
+    fn reserve(&self, _bytes: Range<u64>) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// In the same way, gives up the room for bytes that are zeros or lie past the end.
+    fn release(&self, _bytes: Range<u64>) {}
 
     /// Makes the data and length durable. After an error the unsynced writes may be gone for
     /// good, even if reads still show them. Every later sync through this handle fails too, and one

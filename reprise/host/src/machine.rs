@@ -110,6 +110,17 @@ pub struct SocketState {
     pub peer: Option<(Party, u16)>,
 }
 
+/// How an idle end of a connection checks that its peer is still there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    /// It sends a probe once it has heard nothing for this long.
+    pub idle: Span,
+    /// How long it waits for the answer to each.
+    pub interval: Span,
+    /// The connection times out when so many in a row have had none.
+    pub probes: u32,
+}
+
 /// A simulated machine. No socket call blocks: whenever a socket's state changes, the node is told
 /// through [`Node::socket_ready`](crate::Node::socket_ready). Its sockets close when it dies.
 pub trait Machine: crate::Scheduling {
@@ -193,9 +204,8 @@ pub trait Machine: crate::Scheduling {
     /// Resets a connection, after what has been sent. The socket must still be closed.
     fn reset_socket(&mut self, socket: SocketId);
 
-    /// Without this, an end that never sends never learns that its peer has lost power. With it,
-    /// the end checks once it has heard nothing for `idle`.
-    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>);
+    /// Without this, an end that never sends never learns that its peer has lost power or is cut off.
+    fn set_keepalive(&mut self, socket: SocketId, keepalive: Option<Keepalive>);
 
     /// Changes how long sent data may go undelivered before the connection times out.
     fn set_timeout(&mut self, socket: SocketId, timeout: Span);
@@ -243,6 +253,8 @@ pub struct Metadata {
     pub is_directory: bool,
     /// A file's length in bytes.
     pub size: u64,
+    /// How many bytes it takes on the disk.
+    pub room: u64,
     /// How many names it has.
     pub links: u32,
     /// What an operating system has recorded about it.

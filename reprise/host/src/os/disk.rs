@@ -152,6 +152,19 @@ impl File for RealFile {
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
+        let old_size = self.size()?;
+        if size > old_size {
+            match rustix::fs::fallocate(
+                &self.file,
+                rustix::fs::FallocateFlags::KEEP_SIZE,
+                old_size,
+                size - old_size,
+            ) {
+                // Such a file system cannot promise room in any way.
+                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(disk_error(error)),
+            }
+        }
         self.file.set_len(size).map_err(disk_error)
     }
 

@@ -4,6 +4,7 @@ use super::syncs::SyncFailures;
 use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Stop, fail, unsupported};
+use crate::sys::PAGE;
 use reprise_host::{DiskError, File};
 use std::ops::Range;
 use std::sync::Arc;
@@ -75,7 +76,7 @@ impl Kernel {
         }
     }
 
-    /// Files have no holes.
+    /// Like some real file systems, this reports no holes.
     pub fn lseek(&mut self, descriptor: i32, distance: i64, whence: i32) -> Answer {
         let id = self.opened_object(descriptor)?;
         let (size, offset) = match self.io.kind(id) {
@@ -140,10 +141,12 @@ impl Kernel {
         i64::try_from(size).or(Err(EINVAL))?;
         let metadata = file.metadata().filter(|it| !it.is_directory).ok_or(EISDIR)?;
         if size != metadata.size {
-            file.resize(size).map_err(errno)?;
-            self.touch(metadata.inode);
+            file.resize_sparsely(size).map_err(errno)?;
             self.update_mappings(metadata.inode, size, 0, &[]);
+        } else {
+            file.release(size..u64::MAX);
         }
+        self.touch(metadata.inode);
         Ok(())
     }
 
@@ -169,40 +172,56 @@ impl Kernel {
         Ok(0)
     }
 
-    /// The range may be huge, and mostly a hole already.
+    /// The range may be huge, and mostly a hole already. A hole is not written, since that takes room.
     fn zero(&mut self, file: &dyn File, range: Range<u64>) -> Result<()> {
-        const STEP: usize = 1 << 20;
-        let (metadata, zeros, mut found) =
-            (file.metadata().ok_or(EIO)?, vec![0; STEP], vec![0; STEP]);
-        for start in range.clone().step_by(STEP) {
-            let length = STEP.min((range.end - start) as usize);
-            let (found, zeros) = (&mut found[..length], &zeros[..length]);
-            file.read(start, found).map_err(errno)?;
-            if found != zeros {
-                file.write(start, zeros).map_err(errno)?;
-                self.update_mappings(metadata.inode, metadata.size, start, zeros);
+        const STEP: u64 = 1 << 20;
+        let metadata = file.metadata().ok_or(EIO)?;
+        let end = range.end.min(metadata.size);
+        for mut at in (range.start / PAGE * PAGE..end).step_by(STEP as usize) {
+            let mut found = vec![0; STEP.min(end - at) as usize];
+            file.read(at, &mut found).map_err(errno)?;
+            let has_data = |page: &[u8]| page != &[0; PAGE as usize][..page.len()];
+            let pages = Vec::from_iter(found.chunks(PAGE as usize).map(has_data));
+            for run in pages.chunk_by(bool::eq) {
+                let start = at.max(range.start);
+                at = end.min(at + run.len() as u64 * PAGE);
+                if run[0] && start < at {
+                    let zeros = vec![0; (at - start) as usize];
+                    file.write_some(start, &zeros).map_err(errno)?;
+                    self.update_mappings(metadata.inode, metadata.size, start, &zeros);
+                }
             }
         }
-        self.touch(metadata.inode);
         Ok(())
     }
 
     pub fn fallocate(&mut self, descriptor: i32, mode: i32, offset: u64, length: u64) -> Answer {
         use libc::{FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, FALLOC_FL_ZERO_RANGE};
+        self.opened_object(descriptor)?;
+        if (offset as i64) < 0 || length as i64 <= 0 {
+            return fail(EINVAL);
+        } else if mode == FALLOC_FL_PUNCH_HOLE {
+            return fail(EOPNOTSUPP);
+        }
         let Some(file) = self.writable_file(descriptor, EBADF)? else { return Ok(0) };
-        let (size, end) =
-            (size_of(&*file), offset.checked_add(length).filter(|_| length > 0).ok_or(EINVAL)?);
+        let (metadata, end) = (file.metadata().ok_or(EIO)?, offset + length);
         match mode & !FALLOC_FL_KEEP_SIZE {
-            0 => {}
-            FALLOC_FL_PUNCH_HOLE if mode & FALLOC_FL_KEEP_SIZE == 0 => return fail(EOPNOTSUPP),
-            FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE => {
-                self.zero(&*file, offset..end.min(size))?
+            FALLOC_FL_PUNCH_HOLE => {
+                self.zero(&*file, offset..end)?;
+                file.release(offset.next_multiple_of(PAGE)..end / PAGE * PAGE);
+            }
+            kind @ (0 | FALLOC_FL_ZERO_RANGE) => {
+                file.reserve(offset..supported_size(end)?).map_err(errno)?;
+                if kind == FALLOC_FL_ZERO_RANGE {
+                    self.zero(&*file, offset..end)?;
+                }
             }
             _ => return Err(Stop::Refused(EOPNOTSUPP)),
         }
-        if mode & FALLOC_FL_KEEP_SIZE == 0 {
-            self.resize(&*file, supported_size(end.max(size))?)?;
+        if mode & FALLOC_FL_KEEP_SIZE == 0 && end > metadata.size {
+            self.resize(&*file, end)?;
         }
+        self.touch(metadata.inode);
         Ok(0)
     }
 

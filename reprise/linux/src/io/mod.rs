@@ -148,13 +148,8 @@ impl Io {
     pub fn new(machine: &mut dyn Machine) -> Io {
         let kept = machine.volatile_state().get_or_insert_with(|| Arc::new(Volatile::default()));
         let volatile: Arc<Volatile> = kept.clone().downcast().expect("only this crate sets it");
-        let mut tree = machine.files();
-        // A system that starts with files there has that directory on its disk.
-        if tree.peek(tmpfs::MOUNT_POINT).is_none() {
-            tree = Arc::new(tmpfs::Mounts { disk: tree, memory: volatile.files.clone() });
-        }
         Io {
-            tree,
+            tree: Arc::new(tmpfs::Mounts::new(machine.files(), volatile.files.clone())),
             volatile,
             arrivals: Vec::new(),
             left_out: None.into(),

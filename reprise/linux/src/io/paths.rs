@@ -165,11 +165,9 @@ impl Kernel {
         }
     }
 
-    /// A file without a name stands in for one in memory.
-    pub fn memfd_create(&mut self, flags: u32) -> Answer {
-        let path = format!("/.memfd-{}-{}", self.process().pid, self.clock.wall());
-        let handle = self.io.tree.create(&path).map_err(errno)?;
-        self.io.tree.remove_file(&path).map_err(errno)?;
+    pub fn memfd_create(&mut self, name: u64, flags: u32) -> Answer {
+        let path = format!("/memfd:{}", self.memory().string(name)?);
+        let handle = self.io.volatile.files.unnamed_file();
         let inode = handle.metadata().ok_or(EIO)?.inode;
         let closes = if flags & libc::MFD_CLOEXEC != 0 { O_CLOEXEC } else { 0 };
         let failures = self.sync_failures(inode);

@@ -49,7 +49,8 @@ pub(crate) struct SharedMapping {
 pub(crate) enum MappingFault {
     /// The instruction can be tried again.
     Resolved,
-    PastTheEnd,
+    /// The page lies past the end of the file, or is a hole for which the disk has no room.
+    NoPage,
     Unsupported(&'static str),
 }
 
@@ -341,7 +342,7 @@ impl Kernel {
             return None;
         }
         if page >= mapping.accessible_end() {
-            return Some(MappingFault::PastTheEnd);
+            return Some(MappingFault::NoPage);
         }
         let Ok(known) = memory.read(page) else {
             return Some(self.reveal_hidden_pages(instruction));
@@ -349,9 +350,12 @@ impl Kernel {
         if !mapping.is_writable() || mapping.watched.contains_key(&page) {
             return None;
         }
+        let (inode, offset) = (mapping.file.inode, mapping.offset_of(page));
+        if mapping.file.handle.reserve(offset..mapping.size.min(offset + PAGE)).is_err() {
+            return Some(MappingFault::NoPage);
+        }
         mapping.watched.insert(page, Box::new(known));
         memory.unprotect(page..page + PAGE);
-        let (inode, offset) = (mapping.file.inode, mapping.offset_of(page));
         for other in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {
             let copy = other.addresses_of(offset..offset + PAGE);
             if !copy.is_empty() && copy.start != page {
@@ -428,6 +432,7 @@ impl Kernel {
             bytes.truncate(size.saturating_sub(start) as usize);
             if !bytes.is_empty() {
                 file.store(start, &bytes);
+                self.touch(inode);
                 self.update_mappings(inode, size, start, &bytes);
             }
         }

@@ -49,6 +49,8 @@ fn number(level: i32, name: i32) -> Option<Number> {
         | (IPPROTO_IPV6, IPV6_V6ONLY) => Switch,
         option if control_messages::OPTIONS.contains(&option) => Switch,
         (IPPROTO_TCP, TCP_KEEPIDLE) => Amount(7_200),
+        (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
+        (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
         (IPPROTO_TCP, TCP_USER_TIMEOUT) => Amount(0),
 
         // These change only when packets are sent, and the network may delay any.
@@ -56,8 +58,6 @@ fn number(level: i32, name: i32) -> Option<Number> {
         (IPPROTO_TCP, TCP_NODELAY | TCP_CORK | TCP_QUICKACK | TCP_FASTOPEN_CONNECT) => Switch,
         (IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS) => Switch,
         (SOL_SOCKET, SO_MAX_PACING_RATE) => Amount(-1),
-        (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
-        (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
         (IPPROTO_TCP, TCP_SYNCNT) => Amount(6),
         (IPPROTO_TCP, TCP_LINGER2) => Amount(60),
         (IPPROTO_TCP, TCP_MAXSEG) => Amount(536),
@@ -82,6 +82,16 @@ fn number(level: i32, name: i32) -> Option<Number> {
         (SOL_SOCKET, SO_DEBUG | SO_INCOMING_NAPI_ID) => Fixed(0),
         _ => return None,
     })
+}
+
+impl Socket {
+    /// The value of an option that is a number, whether or not it has been set.
+    pub fn number(&self, level: i32, name: i32) -> i32 {
+        match (self.options.get(&(level, name)), number(level, name)) {
+            (Some(&value), _) | (None, Some(Number::Amount(value) | Number::Fixed(value))) => value,
+            (None, _) => 0,
+        }
+    }
 }
 
 /// Whether a socket has this level of options.
@@ -224,13 +234,8 @@ impl Running<'_> {
             }
             // The state is ESTABLISHED, and every counter is zero.
             (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
-            _ => match number(level, name) {
-                Some(Number::Switch) => int(socket.option(level, name)),
-                Some(Number::Amount(first) | Number::Fixed(first)) => {
-                    int(*socket.options.get(&(level, name)).unwrap_or(&first))
-                }
-                None => return unknown(level, name),
-            },
+            _ if number(level, name).is_some() => int(socket.number(level, name)),
+            _ => return unknown(level, name),
         };
         bytes.truncate(self.memory().read::<u32>(length)? as usize);
         self.write_sized(out, length, &bytes)?;

@@ -40,6 +40,8 @@ pub(super) struct Status {
     inode: u64,
     pub mode: u32,
     size: u64,
+    /// How many bytes it takes on the disk.
+    room: u64,
     modified: u64,
     links: u64,
     keeper: Keeper,
@@ -56,6 +58,7 @@ impl Status {
             inode: xxh3_64(name.as_bytes()) >> 16,
             mode,
             size,
+            room: 0,
             modified: 0,
             links: 1,
             keeper: Keeper::Nobody,
@@ -91,6 +94,7 @@ impl Kernel {
             keeper: Keeper::Inode(metadata.inode),
             mode: if mode & S_IFMT == 0 { kind | mode } else { mode },
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
+            room: if metadata.is_directory { BLOCK_BYTES } else { metadata.room },
             modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
             links: metadata.links.into(),
         }
@@ -105,11 +109,11 @@ impl Kernel {
         let adopted = self.io.tree.peek(path).filter(|it| it.attributes.origin == Some(id));
         let keeper = match adopted {
             _ if entry.is_read_only => Keeper::Nobody,
-            Some(adopted) => return Status { size, ..self.status_on_disk(adopted) },
+            Some(adopted) => return Status { size, room: size, ..self.status_on_disk(adopted) },
             None => Keeper::Root(path.into()),
         };
         let (inode, mode, modified) = (number_in_root(id), entry.mode, entry.modified);
-        Status { device: 1, inode, mode, size, modified, links: 1, keeper }
+        Status { device: 1, inode, mode, size, room: size, modified, links: 1, keeper }
     }
 
     pub(super) fn status_of_read_only(&self, file: &ReadOnlyFile) -> Status {
@@ -207,12 +211,12 @@ impl Kernel {
     pub fn stat(&mut self, directory: i32, pointer: u64, out: u64, flags: i32) -> Answer {
         // glibc takes a character device with this number for a pseudo-terminal.
         const TERMINAL: u64 = 136 << 8;
-        let Status { device, inode, mode, size, modified, links, .. } =
+        let Status { device, inode, mode, size, room, modified, links, .. } =
             self.status(directory, pointer, flags)?;
         let special = if mode & S_IFMT == S_IFCHR { TERMINAL } else { 0 };
         let [user, group] = self.owners();
         let (owner_and_mode, blocks) =
-            (user << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
+            (user << 32 | u64::from(mode), room.next_multiple_of(BLOCK_BYTES) / 512);
         self.memory().write(
             out,
             [device, inode, links, owner_and_mode, group, special, size, BLOCK_BYTES, blocks],
@@ -223,9 +227,9 @@ impl Kernel {
 
     pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
         const ALL_FIELDS: u64 = 0xfff;
-        let Status { device, inode, mode, size, modified, links, .. } =
+        let Status { device, inode, mode, size, room, modified, links, .. } =
             self.status(directory, pointer, flags)?;
-        let (mut record, blocks) = ([0u64; 32], size.next_multiple_of(BLOCK_BYTES) / 512);
+        let (mut record, blocks) = ([0u64; 32], room.next_multiple_of(BLOCK_BYTES) / 512);
         let [user, group] = self.owners();
         let start = [
             BLOCK_BYTES << 32 | ALL_FIELDS,

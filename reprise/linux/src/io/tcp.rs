@@ -6,7 +6,7 @@ use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
-use reprise_host::{Party, SocketError, SocketId, Span, address_of};
+use reprise_host::{Keepalive, Party, SocketError, SocketId, Span, address_of};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// In nanoseconds.
@@ -218,12 +218,14 @@ impl Running<'_> {
 
     /// Passes keepalives and the user timeout on to the simulator.
     pub(super) fn apply_tcp_options(&mut self, id: ObjectId) {
-        const DEFAULT_IDLE_SECONDS: i32 = 7_200;
         let Kind::Tcp(Connection { socket, .. }) = *self.io.kind(id) else { return };
         let options = self.socket_at(id);
-        let idle = Some(options.option(IPPROTO_TCP, libc::TCP_KEEPIDLE)).filter(|&it| it > 0);
-        let idle = Span::millis(idle.unwrap_or(DEFAULT_IDLE_SECONDS) as u64 * 1_000);
-        let keepalive = (options.option(SOL_SOCKET, libc::SO_KEEPALIVE) != 0).then_some(idle);
+        let seconds = |name| Span::millis(options.number(IPPROTO_TCP, name) as u64 * 1_000);
+        let keepalive = (options.option(SOL_SOCKET, libc::SO_KEEPALIVE) != 0).then(|| Keepalive {
+            idle: seconds(libc::TCP_KEEPIDLE),
+            interval: seconds(libc::TCP_KEEPINTVL),
+            probes: options.number(IPPROTO_TCP, libc::TCP_KEEPCNT) as u32,
+        });
         if let millis @ 1.. = options.option(IPPROTO_TCP, libc::TCP_USER_TIMEOUT) {
             self.machine().set_timeout(socket, Span::millis(millis as u64));
         }

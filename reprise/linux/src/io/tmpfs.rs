@@ -76,6 +76,7 @@ impl File for Inode {
             page[of_page].copy_from_slice(&bytes[of_buffer]);
         }
         metadata.size = metadata.size.max(offset + bytes.len() as u64);
+        metadata.room = pages.len() as u64 * PAGE;
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
@@ -84,7 +85,7 @@ impl File for Inode {
         if let Some(last) = pages.get_mut(&(size / PAGE)) {
             last[(size % PAGE) as usize..].fill(0);
         }
-        metadata.size = size;
+        (metadata.size, metadata.room) = (size, pages.len() as u64 * PAGE);
         Ok(())
     }
 
@@ -123,7 +124,7 @@ impl Tmpfs {
         let mut inodes = lock(&self.inodes);
         let inode = inodes.last_key_value().map_or(FIRST_INODE, |(last, _)| last + 1);
         let (links, attributes) = (is_directory.into(), Attributes::default());
-        let metadata = Metadata { inode, is_directory, size: 0, links, attributes };
+        let metadata = Metadata { inode, is_directory, size: 0, room: 0, links, attributes };
         let new = Arc::new(Inode(Mutex::new(Contents { metadata, pages: BTreeMap::new() })));
         inodes.retain(|_, it| it.strong_count() > 0);
         inodes.insert(inode, Arc::downgrade(&new));
@@ -268,17 +269,23 @@ impl FileTree for Tmpfs {
 
 /// The disk, with the files in memory mounted on it.
 pub(super) struct Mounts {
-    pub disk: Arc<dyn FileTree>,
-    pub memory: Arc<Tmpfs>,
+    disk: Arc<dyn FileTree>,
+    memory: Arc<Tmpfs>,
+    /// A system that starts with files at the mount point has that directory on its disk.
+    is_mounted: bool,
 }
 
 impl Mounts {
+    pub fn new(disk: Arc<dyn FileTree>, memory: Arc<Tmpfs>) -> Mounts {
+        Mounts { is_mounted: disk.peek(MOUNT_POINT).is_none(), disk, memory }
+    }
+
     fn with_inode(&self, inode: u64) -> &dyn FileTree {
-        self.at(if is_in_memory(inode) { MOUNT_POINT } else { "/" })
+        if is_in_memory(inode) { &*self.memory } else { &*self.disk }
     }
 
     fn at(&self, path: &str) -> &dyn FileTree {
-        if is_within(path, MOUNT_POINT) { &*self.memory } else { &*self.disk }
+        if self.is_mounted && is_within(path, MOUNT_POINT) { &*self.memory } else { &*self.disk }
     }
 }
 

@@ -25,6 +25,8 @@ const ACCESSES_PER_PERIOD: u64 = 1 << 19;
 /// though nothing has shown it yet: a use of the object that another thread is about to free, say.
 const STALLS_PER_LATE_ONE: u64 = 4;
 const LATENESS_MAX: u64 = 16;
+/// Sites that are only suspected of being shared get one stall for so many of the others'.
+const STALLS_PER_SUSPECT_ONE: u64 = 4;
 
 pub(super) struct Watching {
     fault: AccessStall,
@@ -32,8 +34,8 @@ pub(super) struct Watching {
     sites: SharedSites,
     /// If the fault names its sites, the executables in which they have been looked up.
     searched: Option<BTreeSet<(u64, u64)>>,
-    /// How many of the sites have had their chance in this period.
-    drawn: usize,
+    /// How many of the shared sites, and of the suspects, have had their chance in this period.
+    drawn: [usize; 2],
     /// The sites that are chosen, each with how often it has been reached in this event.
     chosen: BTreeMap<u64, u64>,
     accesses_left: u64,
@@ -52,7 +54,7 @@ impl Watching {
             is_in_force: true,
             sites: SharedSites::new(),
             searched: names_sites.then(BTreeSet::new),
-            drawn: 0,
+            drawn: [0; 2],
             chosen: BTreeMap::new(),
             accesses_left: ACCESSES_PER_PERIOD,
             stopped: Vec::new(),
@@ -64,14 +66,19 @@ impl Watching {
     }
 
     /// Gives each new site its chance in this period. The count of sites is rounded, so that finding
-    /// one more seldom changes the choice.
-    fn choose_sites(&mut self) {
-        let (found, period) = (&self.sites.found, self.period());
-        let wanted = u64::from(self.fault.per_second) * PERIOD;
-        let among = found.len().next_power_of_two() as u64 * 1_000_000;
-        let is_chosen = |&&site: &&u64| mix([self.fault.key, period, site]) % among < wanted;
-        self.chosen.extend(found[self.drawn..].iter().filter(is_chosen).map(|&site| (site, 0)));
-        self.drawn = found.len();
+    /// one more seldom changes the choice. Says whether it chose any.
+    fn choose_sites(&mut self) -> bool {
+        let (period, wanted) = (self.period(), u64::from(self.fault.per_second) * PERIOD);
+        let kinds =
+            [(&self.sites.found.all, 1), (&self.sites.suspects.all, STALLS_PER_SUSPECT_ONE)];
+        let count = self.chosen.len();
+        for ((sites, rarity), drawn) in kinds.into_iter().zip(&mut self.drawn) {
+            let among = sites.len().next_power_of_two() as u64 * 1_000_000 * rarity;
+            let is_chosen = |&&site: &&u64| mix([self.fault.key, period, site]) % among < wanted;
+            self.chosen.extend(sites[*drawn..].iter().filter(is_chosen).map(|&site| (site, 0)));
+            *drawn = sites.len();
+        }
+        self.chosen.len() > count
     }
 
     /// The luck of the stall that a thread earns by reaching a site, if it does. Each visit is less
@@ -142,7 +149,7 @@ impl Running<'_> {
         watching.fault = fault.unwrap_or(watching.fault);
         (watching.is_in_force, watching.stopped) = (fault.is_some(), stopped);
         if watching.period() != period {
-            (watching.drawn, watching.accesses_left) = (0, ACCESSES_PER_PERIOD);
+            (watching.drawn, watching.accesses_left) = ([0; 2], ACCESSES_PER_PERIOD);
         }
         if watching.period() != period || !watching.is_in_force {
             watching.chosen.clear();
@@ -177,8 +184,7 @@ impl Running<'_> {
     fn set_alarms(&mut self) {
         self.look_up_named_sites();
         let watching = self.watching();
-        if watching.is_in_force && watching.drawn < watching.sites.found.len() {
-            watching.choose_sites();
+        if watching.is_in_force && watching.choose_sites() {
             let chosen = self.watching.iter().flat_map(|it| it.chosen.keys());
             chosen.for_each(|&site| self.arena.processor.set_alarm(site, true));
         }
@@ -295,9 +301,10 @@ impl Running<'_> {
     }
 
     fn stall_before(&mut self, access: Access, luck: u64) {
-        let (numbering, id, ordinal) =
-            (Numbering::of(self.process()), self.current, self.thread().ordinal);
-        let watching = self.watching();
+        let (id, ordinal) = (self.current, self.thread().ordinal);
+        let Kernel { watching, processes, current_process, .. } = &mut *self.kernel;
+        let numbering = Numbering::of(&processes[*current_process]);
+        let watching = watching.as_mut().expect("threads are being watched");
         watching.sites.await_access(access, ordinal, &numbering);
         watching.stopped.push((id, ordinal));
         let (fault, kernel) = (watching.fault.fault, &*self.kernel);

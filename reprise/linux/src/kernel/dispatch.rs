@@ -325,7 +325,7 @@ impl Running<'_> {
             open => self.open(AT_FDCWD, a, j, c as u32),
             openat => self.open(i, b, k, d as u32),
             creat => self.open(AT_FDCWD, a, O_CREAT | O_WRONLY | O_TRUNC, b as u32),
-            memfd_create => self.memfd_create(b as u32),
+            memfd_create => self.memfd_create(a, b as u32),
             stat => self.stat(AT_FDCWD, a, b, 0),
             lstat => self.stat(AT_FDCWD, a, b, AT_SYMLINK_NOFOLLOW),
             newfstatat => self.stat(i, b, c, l),

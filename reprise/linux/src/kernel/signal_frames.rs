@@ -230,7 +230,7 @@ impl Running<'_> {
             (signal == libc::SIGSEGV).then(|| self.fault_in_mapping(address)).flatten();
         let (signal, code) = match in_mapping {
             Some(MappingFault::Resolved) => return true,
-            Some(MappingFault::PastTheEnd) => (libc::SIGBUS, libc::BUS_ADRERR),
+            Some(MappingFault::NoPage) => (libc::SIGBUS, libc::BUS_ADRERR),
             Some(MappingFault::Unsupported(what)) => return self.cannot_run(what),
             None if signal == libc::SIGSEGV && self.was_kept_from_running(address) => {
                 return self.cannot_run(

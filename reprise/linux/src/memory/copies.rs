@@ -273,7 +273,8 @@ impl Block {
         }
         self.with_word(&[0x8b, 0x0c, 0x25], LOG_OFFSET); // mov ecx, [LOG_OFFSET]
         self.with_word(&[0x48, 0x89, 0x81], LOG); // mov [rcx + LOG], rax
-        self.set(Register::RAX, access.ip() | flags);
+        let width = (access.memory_size().size() as u64).clamp(1, switch::Access::WIDTH_MAX);
+        self.set(Register::RAX, access.ip() | width << switch::Access::WIDTH_SHIFT | flags);
         self.with_word(&[0x48, 0x89, 0x81], LOG + 8); // mov [rcx + LOG + 8], rax
         self.with_word(&[0x48, 0x8b, 0x04, 0x25], COPY_SPARE); // mov rax, [COPY_SPARE]
         self.code.extend([0x8d, 0x49, switch::Access::BYTES.wrapping_neg() as u8]); // lea ecx, [rcx - bytes]

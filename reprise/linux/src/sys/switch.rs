@@ -68,13 +68,17 @@ pub struct Access {
     pub address: u64,
     /// The address of the instruction, before any rewriting.
     pub site: u64,
+    /// How many bytes it covers.
+    pub width: u8,
     pub reads: bool,
     pub writes: bool,
 }
 
 impl Access {
-    /// It is logged as its address, and then its site with these flags.
+    /// It is logged as its address, and then its site with its width and these flags.
     pub const BYTES: u64 = 16;
+    pub const WIDTH_SHIFT: u32 = 56;
+    pub const WIDTH_MAX: u64 = 63;
     pub const READS: u64 = 1 << 62;
     pub const WRITES: u64 = 1 << 63;
 }
@@ -475,7 +479,8 @@ impl Processor {
         assert!(room <= LOG_ENTRIES);
         let [address, word] = [0, 8].map(|at| load(LOG + room * Access::BYTES + at));
         let (reads, writes) = (word & Access::READS != 0, word & Access::WRITES != 0);
-        Access { address, site: word & !(Access::READS | Access::WRITES), reads, writes }
+        let width = (word >> Access::WIDTH_SHIFT & Access::WIDTH_MAX) as u8;
+        Access { address, site: word & ((1 << Access::WIDTH_SHIFT) - 1), width, reads, writes }
     }
 
     pub fn set_alarm(&self, site: u64, is_set: bool) {

@@ -355,17 +355,36 @@ impl Drive {
         }
     }
 
-    fn make_room_in(&mut self, ino: Ino, end: u64, now: u64) -> Result<(), DiskError> {
-        if end > MAX_FILE_BYTES {
-            return Err(DiskError::Full);
-        }
-        let len = self.view().inode(ino).cache().len() as u64;
-        self.make_room(end.saturating_sub(len), now)
+    fn make_room_in(&mut self, ino: Ino, bytes: Range<usize>, now: u64) -> Result<(), DiskError> {
+        let growth = self.view().inode(ino).space.lacking(bytes);
+        self.make_room(growth as u64, now)
     }
 
+    pub(super) fn reserve(
+        &mut self,
+        ino: Ino,
+        bytes: Range<u64>,
+        now: u64,
+    ) -> Result<(), DiskError> {
+        let bytes = extent(bytes.start, bytes.end - bytes.start)?;
+        if self.view().inode(ino).space.writable(bytes.clone()) < bytes.len() {
+            self.make_room_in(ino, bytes.clone(), now)?;
+        }
+        self.view().inode(ino).space.reserve(bytes);
+        Ok(())
+    }
+
+    /// Takes room for what it adds.
     pub(super) fn resize(&mut self, ino: Ino, len: u64, now: u64) -> Result<(), DiskError> {
-        self.make_room_in(ino, len, now)?;
-        self.view().inode(ino).resize(len as usize);
+        let old_len = self.view().inode(ino).cache().len() as u64;
+        let added = extent(old_len, len.saturating_sub(old_len))?;
+        self.make_room_in(ino, added.clone(), now)?;
+        self.view().inode(ino).space.reserve(added);
+        self.resize_sparsely(ino, len)
+    }
+
+    pub(super) fn resize_sparsely(&mut self, ino: Ino, len: u64) -> Result<(), DiskError> {
+        self.view().inode(ino).resize(extent(0, len)?.end);
         Ok(())
     }
 
@@ -377,9 +396,10 @@ impl Drive {
         now: u64,
     ) -> Result<(), DiskError> {
         self.fail_once(|it| &mut it.failing_write, "a write failed")?;
-        let room = self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now);
+        let range = extent(offset, bytes.len() as u64)?;
+        let room = self.make_room_in(ino, range.clone(), now);
         if room.is_err() {
-            let fits = self.room_in_last_page(ino, offset).min(bytes.len().saturating_sub(1));
+            let fits = self.view().inode(ino).space.writable(range).min(bytes.len() - 1);
             self.view().inode(ino).write(offset as usize, &bytes[..fits]);
             return room;
         }
@@ -396,9 +416,10 @@ impl Drive {
         now: u64,
     ) -> Result<usize, DiskError> {
         self.fail_once(|it| &mut it.failing_write, "a write failed")?;
-        let mut count = self.room_in_last_page(ino, offset).min(bytes.len());
+        let range = extent(offset, bytes.len() as u64)?;
+        let mut count = self.view().inode(ino).space.writable(range.clone());
         if count < bytes.len() {
-            match self.make_room_in(ino, offset.saturating_add(bytes.len() as u64), now) {
+            match self.make_room_in(ino, range, now) {
                 Ok(()) => count = bytes.len(),
                 Err(error) if count == 0 => return Err(error),
                 Err(_) => {}
@@ -406,11 +427,6 @@ impl Drive {
         }
         self.put(ino, offset, &bytes[..count], false, now);
         Ok(count)
-    }
-
-    /// How many bytes from `offset` on even a full disk takes, since the file has their pages.
-    fn room_in_last_page(&mut self, ino: Ino, offset: u64) -> usize {
-        self.view().inode(ino).cache().len().next_multiple_of(PAGE).saturating_sub(offset as usize)
     }
 
     /// Makes a write for which there is room.
@@ -436,6 +452,12 @@ impl Drive {
         }
         self.view().inode(ino).drop_cache();
     }
+}
+
+/// Some bytes of a file, unless no file can have them.
+fn extent(offset: u64, len: u64) -> Result<Range<usize>, DiskError> {
+    let end = offset.checked_add(len).filter(|&end| end <= MAX_FILE_BYTES);
+    Ok(offset as usize..end.ok_or(DiskError::Full)? as usize)
 }
 
 pub(crate) fn sync_error() -> DiskError {

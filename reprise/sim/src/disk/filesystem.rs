@@ -101,12 +101,12 @@ impl FileSystem {
         }
     }
 
-    /// The total length of the files that are named or open.
+    /// The room that is taken by the files that are named or open.
     pub(super) fn bytes_used(&self) -> usize {
         let live = |&ino: &Ino| {
             let inode = self.inodes[ino].as_ref()?;
             (inode.handles + inode.links > 0 || self.names.name(ino).is_some())
-                .then(|| inode.cache().len())
+                .then(|| inode.space.bytes())
         };
         self.in_use.iter().filter_map(live).sum()
     }
@@ -140,8 +140,10 @@ impl FileSystem {
             // A hard link becomes a copy of its file.
             let mut inode = match self.kind(ino) {
                 InodeKind::Directory => Inode::of_kind(InodeKind::Directory),
-                InodeKind::File => Inode::holding(self.inode(ino).unwind().0),
-                InodeKind::LinkTo(file) => Inode::holding(self.inode(file).unwind().0),
+                InodeKind::File | InodeKind::LinkTo(_) => {
+                    let file = self.inode(self.follow_link(ino));
+                    file.reverted_to(file.unwind().0)
+                }
             };
             inode.attributes = self.inode(self.follow_link(ino)).attributes;
             copy.add(&name, inode);

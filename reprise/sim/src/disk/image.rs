@@ -101,6 +101,13 @@ impl Image {
         self.len = len;
     }
 
+    /// Each page that is no hole, with the part of the file that it holds.
+    pub fn written_pages(&self) -> impl Iterator<Item = (Range<usize>, &[u8; PAGE])> {
+        let pages = (0..self.len).step_by(PAGE).zip(&self.pages);
+        pages
+            .filter_map(|(start, page)| Some((start..self.len.min(start + PAGE), page.as_deref()?)))
+    }
+
     /// The numbers of the pages that hold anything but zeros.
     pub fn used_pages(&self) -> Vec<usize> {
         (0..self.pages.len()).filter(|&number| self.page(number) != &[0; PAGE]).collect()

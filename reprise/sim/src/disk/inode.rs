@@ -4,6 +4,7 @@
 //! write costs one copy and a sync none, and the durable contents are computed only when needed.
 
 use super::image::Image;
+use super::space::Space;
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -16,6 +17,7 @@ pub(super) struct Inode {
     changes: u64,
     /// What the device holds, kept only while a failed sync has left the cache out of step with it.
     device: Option<Image>,
+    pub space: Space,
     pub handles: u32,
     pub kind: InodeKind,
     /// How many hard links stand for it.
@@ -94,7 +96,12 @@ impl Change {
 impl Inode {
     /// A file with nothing unsynced.
     pub fn holding(image: Image) -> Inode {
-        Inode { cache: image, ..Inode::default() }
+        Inode::default().reverted_to(image)
+    }
+
+    /// A file with nothing unsynced, in the room that this one has for those contents.
+    pub fn reverted_to(&self, image: Image) -> Inode {
+        Inode { space: self.space.for_contents(&image), cache: image, ..Inode::default() }
     }
 
     pub fn of_kind(kind: InodeKind) -> Inode {
@@ -107,7 +114,7 @@ impl Inode {
         image: Image,
         changes: impl IntoIterator<Item = (u64, Change)>,
     ) {
-        let count = self.changes;
+        let (count, space) = (self.changes, std::mem::take(&mut self.space));
         (self.cache, self.unsynced) = (image, Vec::new());
         for (number, change) in changes {
             self.changes = number;
@@ -116,7 +123,7 @@ impl Inode {
                 Change::Resize(len) => self.resize(len),
             }
         }
-        self.changes = count;
+        (self.changes, self.space) = (count, space);
     }
 
     fn numbered(&self, changes: Vec<Change>) -> Vec<(u64, Change)> {
@@ -162,6 +169,7 @@ impl Inode {
         let (range, old_len) = (offset..offset + bytes.len(), self.cache.len());
         let old = self.cache.give_up(offset..range.end.min(old_len));
         let number = self.next_number();
+        self.space.take(range.clone());
         self.unsynced.push(Undo::Write { number, range, old, old_len, is_mapped });
         self.cache.write(offset, bytes);
     }
@@ -169,6 +177,9 @@ impl Inode {
     pub fn resize(&mut self, len: usize) {
         let number = self.next_number();
         self.unsynced.push(Undo::Resize { number, before: self.cache.clone() });
+        if len < self.cache.len() {
+            self.space.release(len..usize::MAX);
+        }
         self.cache.resize(len);
     }
 

@@ -19,6 +19,7 @@ mod mount;
 mod names;
 mod page_cache;
 mod power_loss;
+mod space;
 #[cfg(test)]
 mod tests;
 mod tree;

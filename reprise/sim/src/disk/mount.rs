@@ -440,6 +440,29 @@ impl File for Handle {
         })
     }
 
+    fn resize_sparsely(&self, size: u64) -> Result<(), DiskError> {
+        let describe = || format!("resize {} to {size}", self.name);
+        self.mount.call(Impact::Write, describe, |drive, content| {
+            content.add(self.key ^ size);
+            drive.resize_sparsely(self.ino, size)
+        })
+    }
+
+    fn reserve(&self, bytes: Range<u64>) -> Result<(), DiskError> {
+        let (mut drive, now) = (self.mount.drive(), self.mount.now());
+        let describe = || {
+            format!("reserve {} bytes of {} at {}", bytes.end - bytes.start, self.name, bytes.start)
+        };
+        drive.reserve(self.ino, bytes.clone(), now).or_else(|error| {
+            self.mount.record(&mut drive, now, Impact::Write, describe, |_, _| Err(error))
+        })
+    }
+
+    fn release(&self, bytes: Range<u64>) {
+        let bytes = bytes.start as usize..bytes.end as usize;
+        self.mount.drive().view().inode(self.ino).space.release(bytes);
+    }
+
     fn sync(&self) -> Result<(), DiskError> {
         let mount = &*self.mount;
         if mount.asking.load(Relaxed) {

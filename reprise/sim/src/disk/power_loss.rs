@@ -2,7 +2,7 @@
 
 use super::FileSystem;
 use super::image::{Image, PAGE};
-use super::inode::{Change, Inode};
+use super::inode::Change;
 use super::names::{NameChange, Names};
 use super::tree::split_entry;
 use crate::Rng;
@@ -269,7 +269,7 @@ impl FileSystem {
                 }
             }
             let kept = (inode.kind, inode.links, inode.attributes);
-            **inode = Inode::holding(device);
+            **inode = inode.reverted_to(device);
             (inode.kind, inode.links, inode.attributes) = kept;
         }
         self.generation += 1;

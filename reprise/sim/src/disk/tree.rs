@@ -157,7 +157,8 @@ impl FileSystem {
         let all = self.links_to(ino).into_iter().chain([ino]);
         let links = all.filter(|&it| self.names.name(it).is_some()).count() as u32;
         let (is_directory, attributes) = (self.is_directory(ino), self.inode(ino).attributes);
-        Metadata { inode: ino as u64 + FIRST_NUMBER, is_directory, size, links, attributes }
+        let room = self.inode(ino).space.bytes() as u64;
+        Metadata { inode: ino as u64 + FIRST_NUMBER, is_directory, size, room, links, attributes }
     }
 
     /// `number` is the inode's number in its [`Metadata`].
@@ -182,7 +183,9 @@ impl FileSystem {
     pub(super) fn install_contents(&mut self, number: u64, bytes: &[u8]) {
         let mut image = Image::default();
         image.write(0, bytes);
-        self.inode((number - FIRST_NUMBER) as Ino).rebuild(image, []);
+        let inode = self.inode((number - FIRST_NUMBER) as Ino);
+        inode.rebuild(image, []);
+        inode.space.take(0..bytes.len());
         self.generation += 1;
     }
 

@@ -322,7 +322,8 @@ impl Simulation<'_, '_> {
             Due::Directed(step) => self.arrive_directed(step, queued.cause),
             Due::Boot(node) => self.boot(node, queued.cause),
             Due::Output { conn, .. } => self.move_output(conn, queued.cause),
-            Due::Keepalive(socket) => self.world.probe(socket),
+            Due::Keepalive(socket) => self.world.keep_alive(socket),
+            Due::Probe(socket) => self.world.probe(socket),
             Due::Wake(node) => self.wake(node),
             _ => {}
         }

@@ -83,6 +83,8 @@ pub(crate) enum Due {
     SocketChanged(SocketId),
     /// A TCP socket has heard nothing for so long that it checks on its peer.
     Keepalive(SocketId),
+    /// A socket that waits for room, or for the answer to its handshake, asks again.
+    Probe(SocketId),
 
     Arrival {
         source: usize,
@@ -156,7 +158,7 @@ impl Due {
             Due::SyncEnds { node, .. } => (9, node.0.into()),
             Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
             Due::Segment { lane, .. } => (9, 256 + u32::from(lane)),
-            Due::SocketChanged(_) | Due::Keepalive(_) => (9, 255),
+            Due::SocketChanged(_) | Due::Keepalive(_) | Due::Probe(_) => (9, 255),
             Due::Output { client, .. } | Due::Downstream { client, .. } => (11, client & 0xffff),
             Due::Arrival { source } => (12, source as u32 & 0xffff),
             Due::Directed(_) => (12, 0xffff),

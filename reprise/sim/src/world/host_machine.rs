@@ -2,7 +2,9 @@
 
 use super::Context;
 use crate::digest::hash_bytes;
-use reprise_host::{FileTree, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span};
+use reprise_host::{
+    FileTree, Keepalive, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span,
+};
 use std::any::Any;
 use std::sync::Arc;
 
@@ -162,8 +164,8 @@ impl Machine for Context<'_, '_> {
         }
     }
 
-    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>) {
-        self.world.set_keepalive(socket, idle.map(Span::as_micros));
+    fn set_keepalive(&mut self, socket: SocketId, keepalive: Option<Keepalive>) {
+        self.world.set_keepalive(socket, keepalive);
     }
 
     fn set_timeout(&mut self, socket: SocketId, timeout: Span) {

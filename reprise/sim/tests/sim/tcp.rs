@@ -128,7 +128,9 @@ impl Node for Upload {
             Some(listener) => machine.accept(listener).unwrap(),
             None => machine.connect(NodeId(0), 80),
         };
-        machine.set_keepalive(socket, (self.node == NodeId(2)).then_some(Span::millis(300)));
+        let (idle, interval) = (Span::millis(300), Span::millis(300));
+        let keepalive = reprise_host::Keepalive { idle, interval, probes: 9 };
+        machine.set_keepalive(socket, (self.node == NodeId(2)).then_some(keepalive));
         (self.socket, self.is_reading) = (Some(socket), true);
         self.socket_ready(host, socket);
     }

@@ -149,14 +149,6 @@ impl World<'_> {
         }
     }
 
-    pub fn set_keepalive(&mut self, id: SocketId, idle: Option<u64>) {
-        let socket = self.socket(id);
-        socket.keepalive = idle;
-        if socket.peer.is_some_and(|peer| self.socket(peer).error.is_some()) {
-            self.probe_later(id);
-        }
-    }
-
     pub fn set_socket_timeout(&mut self, id: SocketId, timeout: u64) {
         self.socket(id).timeout = timeout;
     }

@@ -15,8 +15,6 @@ const RETRANSMIT_AFTER: u64 = 200_000;
 const RETRANSMIT_DOUBLINGS_MAX: u32 = 4;
 /// A listener with this many connections waiting ignores further ones, which then try again.
 const BACKLOG: usize = 4096;
-/// Linux gives up after nine unanswered probes, here taken to be one idle period apart.
-const KEEPALIVE_PROBES: u64 = 9;
 
 /// A throttled connection delivers at most this much at once.
 const SLICE_BYTES: usize = 4 << 10;
@@ -70,20 +68,27 @@ impl World<'_> {
             Some((fault, None)) => return self.retransmit(id).unwrap_or(Delivery::Held(fault)),
             None => {}
         }
-        if let Party::Node(node) = to {
-            let is_off = self.machines.get(node.index()).is_some_and(|it| it.power == Power::Off);
-            if is_off || is_connect && self.is_backlog_full(node, port) {
-                return self.retransmit(id).unwrap_or(Delivery::Nothing);
-            }
+        if let Party::Node(node) = to
+            && (self.is_off(to) || is_connect && self.is_backlog_full(node, port))
+        {
+            return self.retransmit(id).unwrap_or(Delivery::Nothing);
         }
 
         let segment = self.socket(id).in_flight.pop_front().expect("it was there a moment ago");
+        if segment.is_acknowledged() {
+            self.socket(id).heard_at = now;
+        }
         self.schedule_first_segment(id);
         match (to, self.socket(id).peer) {
             (_, Some(peer)) => self.arrive(peer, segment.payload, bytes),
             (Party::Node(node), None) if is_connect => self.answer_connect(id, node, port),
             (_, None) => Delivery::Nothing,
         }
+    }
+
+    pub(super) fn is_off(&self, party: Party) -> bool {
+        let Party::Node(node) = party else { return false };
+        self.machines.get(node.index()).is_some_and(|it| it.power == Power::Off)
     }
 
     fn is_backlog_full(&self, node: NodeId, port: u16) -> bool {
@@ -126,7 +131,7 @@ impl World<'_> {
     }
 
     /// The fault that stops a segment now, with the time until which it is held, unless it is lost.
-    fn obstacle(
+    pub(super) fn obstacle(
         &mut self,
         from: Party,
         to: Party,
@@ -170,9 +175,8 @@ impl World<'_> {
     fn retransmit(&mut self, id: SocketId) -> Option<Delivery> {
         let (now, socket) = (self.now, self.socket(id));
         let first = &mut socket.in_flight[0];
-        let timeout = match (&first.payload, socket.keepalive) {
-            (Payload::Connect, _) => CONNECT_TIMEOUT.min(socket.timeout),
-            (Payload::Keepalive, Some(idle)) => (idle * KEEPALIVE_PROBES).min(socket.timeout),
+        let timeout = match first.payload {
+            Payload::Connect => CONNECT_TIMEOUT.min(socket.timeout),
             _ => socket.timeout,
         };
         if now - first.sent_at >= timeout {
@@ -209,7 +213,8 @@ impl World<'_> {
     }
 
     fn arrive(&mut self, id: SocketId, payload: Payload, bytes: &mut Vec<u8>) -> Delivery {
-        let socket = self.socket(id);
+        let (now, socket) = (self.now, self.socket(id));
+        socket.heard_at = now;
         let flow = match payload {
             Payload::Reset if socket.error.is_some() => return Delivery::Nothing,
             Payload::Reset => {

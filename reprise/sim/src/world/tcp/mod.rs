@@ -8,10 +8,12 @@
 //! - `calls` has what an end's owner can do.
 //! - `delivery` moves segments, under the network's faults.
 //! - `events` turns a socket into the events that clients and handler nodes expect.
+//! - `keepalive` ends an idle connection whose peer does not answer.
 
 mod calls;
 mod delivery;
 mod events;
+mod keepalive;
 
 pub(crate) use delivery::Delivery;
 pub(crate) use events::{PEER_PORT, conn_of, socket_of};
@@ -89,7 +91,9 @@ struct Socket {
     /// When the first segment is next tried. Any other entry in the event queue is out of date.
     next_attempt: u64,
     timeout: u64,
-    keepalive: Option<u64>,
+    /// When something last came from the peer, if only an acknowledgement.
+    heard_at: u64,
+    keepalive: Option<Box<keepalive::Prober>>,
 }
 
 struct Segment {
@@ -106,6 +110,11 @@ struct Segment {
 }
 
 impl Segment {
+    /// Whether a real peer would acknowledge it.
+    fn is_acknowledged(&self) -> bool {
+        !matches!(self.payload, Payload::Window(_) | Payload::Reset | Payload::Keepalive)
+    }
+
     fn length(&self) -> usize {
         if let Payload::Bytes(bytes) = &self.payload { bytes.len() } else { 0 }
     }
@@ -165,6 +174,7 @@ impl World<'_> {
             in_flight: VecDeque::new(),
             next_attempt: 0,
             timeout: DATA_TIMEOUT,
+            heard_at: self.now,
             keepalive: None,
         });
         if let Party::Node(node) = owner {
@@ -299,18 +309,12 @@ impl World<'_> {
         socket.error.get_or_insert(error);
         socket.connecting = false;
         (socket.in_flight, socket.unsent) = Default::default();
-        // Probes are not simulated while they would succeed, so the peer's first one is sent now.
-        if let Some(peer) = peer {
-            self.probe_later(peer);
-        }
-    }
-
-    fn probe_later(&mut self, id: SocketId) {
-        let socket = self.socket(id);
-        let is_waiting = socket.connecting || socket.window == 0;
-        let idle = if is_waiting { Some(ASK_AGAIN_AFTER) } else { socket.keepalive };
-        if let Some(idle) = idle.filter(|_| socket.error.is_none()) {
-            self.schedule(self.now + idle, Due::Keepalive(id));
+        // Asking again is not simulated while it would change nothing, so a peer that waits begins now.
+        if let Some(peer) = peer
+            && let Socket { error: None, connecting, window, .. } = *self.socket(peer)
+            && (connecting || window == 0)
+        {
+            self.schedule(self.now + ASK_AGAIN_AFTER, Due::Probe(peer));
         }
     }
 
