@@ -172,6 +172,9 @@ pub trait Machine: crate::Scheduling {
     /// Listens on a port, or on a free one if `port` is zero.
     fn listen(&mut self, port: u16) -> Result<SocketId, SocketError>;
 
+    /// Has a listener refuse all but its own machine, or no longer.
+    fn set_private(&mut self, listener: SocketId, is_private: bool);
+
     /// Takes the oldest connection that waits at a listener.
     fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError>;
 
@@ -197,6 +200,9 @@ pub trait Machine: crate::Scheduling {
 
     /// Ends this side's output, after all that it has sent. Input goes on.
     fn shut_down(&mut self, socket: SocketId);
+
+    /// Has any further input reset the connection, as if the socket were closed.
+    fn refuse_input(&mut self, socket: SocketId);
 
     /// Gives a socket up. If it has input unread, the peer sees a reset.
     fn close_socket(&mut self, socket: SocketId);
@@ -300,6 +306,9 @@ pub trait FileTree: Send + Sync {
 
     /// In the same way, gives its first contents to a file that has never been written.
     fn install_contents(&self, inode: u64, bytes: &[u8]);
+
+    /// In the same way, gives a file one more name.
+    fn install_link(&self, from: &str, to: &str);
 
     /// Opens an existing file or directory.
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError>;

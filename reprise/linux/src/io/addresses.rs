@@ -1,7 +1,8 @@
 //! Socket addresses. A machine has one IPv4 address and loopback. IPv6 sockets reach the same
 //! through `::1` and IPv4-mapped addresses.
 
-use crate::errno::{EAFNOSUPPORT, EINVAL, Result};
+use super::ObjectId;
+use crate::errno::{EAFNOSUPPORT, EINVAL, ENETUNREACH, Result};
 use crate::kernel::Kernel;
 use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX};
 use reprise_host::{NodeId, address_of, node_at};
@@ -60,6 +61,14 @@ impl Address {
         }
         if family == AF_INET { 16 } else { 28 }
     }
+}
+
+/// The way from a socket to an address.
+pub(super) struct Route {
+    pub source: IpAddr,
+    /// Never an unspecified address.
+    pub to: SocketAddr,
+    pub node: NodeId,
 }
 
 /// A machine has an address in 10.0.0.0/24, and one in 127.0.10.0/24 for programs that trust only
@@ -129,6 +138,33 @@ impl Kernel {
         match ip {
             IpAddr::V4(ip) if node_at(ip).is_some() => node_at(ip),
             _ => (ip.is_loopback() || ip.is_unspecified()).then_some(self.node),
+        }
+    }
+
+    /// The addresses at which other machines reach this one. The network does not tell them apart.
+    pub(super) fn public_addresses(&self, port: u16) -> [SocketAddr; 2] {
+        [address_of(self.node), on_network_of(Ipv4Addr::new(127, 0, 10, 0), self.node)]
+            .map(|ip| (ip, port).into())
+    }
+
+    pub(super) fn route(&mut self, id: ObjectId, mut to: SocketAddr) -> Result<Route> {
+        let socket = self.socket_at(id);
+        let own = socket.local_ip().map(|it| it.ip());
+        let own = own.filter(|&it| !it.is_unspecified() && !super::multicast::is_group(it));
+        if to.is_ipv4() && (socket.is_ipv6_only() || own.is_some_and(|it| it.is_ipv6())) {
+            return Err(ENETUNREACH);
+        } else if to.is_ipv6() && (socket.family == AF_INET || own.is_some_and(|it| it.is_ipv4())) {
+            return Err(EAFNOSUPPORT);
+        }
+        let source = own.unwrap_or_else(|| self.source_for(to.ip()));
+        if to.ip().is_unspecified() {
+            to.set_ip(source);
+        }
+        let node = self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
+        if node != self.node && is_private(source) {
+            Err(EINVAL)
+        } else {
+            Ok(Route { source, to, node })
         }
     }
 

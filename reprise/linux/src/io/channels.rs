@@ -1,7 +1,9 @@
 //! Pipes, and connections between Unix sockets.
 
 use super::{Kind, ObjectId};
-use crate::errno::{EAGAIN, EBADF, EPERM, EPIPE, Errno, Result};
+use crate::errno::{
+    EAGAIN, EBADF, ECONNREFUSED, ECONNRESET, ENOTCONN, EPERM, EPIPE, Errno, Result,
+};
 use crate::kernel::{Answer, Kernel, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, O_ACCMODE, O_RDONLY, O_WRONLY};
 use std::collections::VecDeque;
@@ -26,11 +28,15 @@ pub(super) struct Channel {
     peer: Option<ObjectId>,
     input_ended: bool,
     output_ended: bool,
+    /// `SOCK_STREAM` or the like. A pipe has none.
+    style: Option<i32>,
+    pub error: Option<Errno>,
 }
 
 impl Channel {
-    pub fn unread(&self) -> usize {
-        self.input.len()
+    /// Such ends have no connection, so neither is told what becomes of the other.
+    fn has_datagrams(&self) -> bool {
+        self.style == Some(libc::SOCK_DGRAM)
     }
 
     /// The length of the next message, if the channel keeps messages apart and has one.
@@ -51,6 +57,10 @@ impl Channel {
         self.passed.front().is_some_and(|(part, _)| part.start == self.consumed)
     }
 
+    fn has_input(&self) -> bool {
+        !self.input.is_empty() || self.next_message().is_some()
+    }
+
     fn has_room(&self) -> bool {
         self.input.len() + libc::PIPE_BUF <= self.capacity
     }
@@ -65,13 +75,15 @@ impl Kernel {
     }
 
     /// Makes two objects the ends of a channel.
-    pub(super) fn join(&mut self, ends: [ObjectId; 2], keeps_messages: bool) {
+    pub(super) fn join(&mut self, ends: [ObjectId; 2]) {
         for (end, peer) in [(ends[0], ends[1]), (ends[1], ends[0])] {
-            let messages = keeps_messages.then(VecDeque::new);
+            let style = self.io.objects[end].socket.as_ref().map(|it| it.style);
+            let messages = style.is_some_and(|it| it != libc::SOCK_STREAM).then(VecDeque::new);
             *self.io.kind(end) = Kind::Channel(Channel {
                 peer: Some(peer),
                 messages,
                 capacity: CAPACITY,
+                style,
                 ..Channel::default()
             });
         }
@@ -88,7 +100,7 @@ impl Kernel {
 
     pub fn pipe(&mut self, out: u64, flags: i32) -> Answer {
         let ends = [O_RDONLY, O_WRONLY].map(|access| self.io.add(Kind::Null, access | flags));
-        self.join(ends, false);
+        self.join(ends);
         self.open_pair(ends, flags, out)
     }
 
@@ -104,7 +116,7 @@ impl Kernel {
         if capacity > CAPACITY_MAX {
             return fail(EPERM);
         }
-        if ends.iter().any(|&end| self.channel(end).unread() > capacity) {
+        if ends.iter().any(|&end| self.channel(end).input.len() > capacity) {
             return fail(Errno(libc::EBUSY));
         }
         for end in ends {
@@ -121,11 +133,16 @@ impl Kernel {
         peeks: bool,
         bytes: &mut Vec<u8>,
     ) -> Result<()> {
+        let waits = self.io.objects[id].flags & libc::O_NONBLOCK == 0;
         let channel = self.channel(id);
+        if channel.messages.is_some() || channel.input.is_empty() {
+            channel.error.take().map_or(Ok(()), Err)?;
+        }
         let stream = Some(channel.input.len()).filter(|&length| length > 0);
         let Some(available) = channel.messages.as_ref().map_or(stream, |it| it.front().copied())
         else {
-            return if channel.input_ended { Ok(()) } else { Err(EAGAIN) };
+            let has_ended = channel.input_ended && (waits || !channel.has_datagrams());
+            return if has_ended { Ok(()) } else { Err(EAGAIN) };
         };
         let (mut count, mut objects) = (available.min(most), Vec::new());
         let reach = if channel.messages.is_some() { 1 } else { count.max(1) };
@@ -162,7 +179,22 @@ impl Kernel {
         objects: &[ObjectId],
     ) -> Result<usize> {
         let channel = self.channel(id);
-        let peer = channel.peer.filter(|_| !channel.output_ended).ok_or(EPIPE)?;
+        if channel.messages.is_some() {
+            channel.error.take().map_or(Ok(()), Err)?;
+        }
+        if channel.output_ended {
+            return Err(EPIPE);
+        }
+        let Some(peer) = channel.peer else {
+            // The first datagram to find its peer gone dissolves the association, and drops what the peer sent.
+            if channel.passed.is_empty() {
+                (channel.input, channel.messages) = (VecDeque::new(), Some(VecDeque::new()));
+            }
+            return Err(self.socket_at(id).peer.take().map_or(ENOTCONN, |_| ECONNREFUSED));
+        };
+        if self.channel(peer).input_ended {
+            return Err(EPIPE);
+        }
         let Channel { input, messages, capacity, consumed, passed, .. } = self.channel(peer);
         let room = capacity.saturating_sub(input.len());
         let count = match messages {
@@ -186,7 +218,8 @@ impl Kernel {
     }
 
     pub(super) fn shut_down_channel(&mut self, id: ObjectId, input: bool, output: bool) {
-        let peer = self.channel(id).peer;
+        let channel = self.channel(id);
+        let peer = channel.peer.filter(|_| !channel.has_datagrams());
         for (end, input, output) in [(Some(id), input, output), (peer, output, input)] {
             if let Some(end) = end {
                 self.channel(end).input_ended |= input;
@@ -196,9 +229,34 @@ impl Kernel {
         }
     }
 
+    pub(super) fn reset_peer_of_channel(&mut self, id: ObjectId) {
+        if let Some(peer) = self.channel(id).peer {
+            self.channel(peer).error = Some(ECONNRESET);
+        }
+    }
+
+    /// As `FIONREAD` counts. Both ends of a pipe give what it holds.
+    pub(super) fn unread_in_channel(&mut self, id: ObjectId) -> usize {
+        let channel = self.channel(id);
+        let (own, other_end) =
+            (channel.input.len(), channel.peer.filter(|_| channel.style.is_none()));
+        match channel.has_datagrams() {
+            true => channel.next_message().unwrap_or(0),
+            false => own + other_end.map_or(0, |it| self.channel(it).input.len()),
+        }
+    }
+
     pub(super) fn close_channel(&mut self, closed: Channel) {
         if let Some(peer) = closed.peer {
             self.channel(peer).peer = None;
+            if closed.has_datagrams() {
+                return self.notify(peer);
+            }
+            if closed.style.is_none() {
+                self.channel(peer).input.extend(closed.input);
+            } else if closed.has_input() {
+                self.channel(peer).error = Some(ECONNRESET);
+            }
             self.shut_down_channel(peer, true, true);
         }
     }
@@ -206,14 +264,15 @@ impl Kernel {
     pub(super) fn channel_events(&mut self, id: ObjectId) -> i32 {
         let (access, peer) = (self.io.objects[id].flags & O_ACCMODE, self.channel(id).peer);
         let has_room = peer.is_none_or(|peer| self.channel(peer).has_room());
-        let Channel { input, messages, input_ended, output_ended, .. } = self.channel(id);
-        let has_input = !input.is_empty() || messages.as_ref().is_some_and(|it| !it.is_empty());
+        let has_input = self.channel(id).has_input();
+        let Channel { input_ended, output_ended, error, .. } = self.channel(id);
         let when = |condition: bool, events: i32| if condition { events } else { 0 };
         match access {
             O_RDONLY => when(has_input, EPOLLIN) | when(*input_ended, EPOLLHUP),
             O_WRONLY => when(has_room, EPOLLOUT) | when(*output_ended, EPOLLERR),
             _ => {
                 when(has_input, EPOLLIN)
+                    | when(error.is_some(), EPOLLERR)
                     | when(has_room, EPOLLOUT)
                     | when(*input_ended, EPOLLIN | EPOLLRDHUP)
                     | when(*input_ended && *output_ended, EPOLLHUP)

@@ -140,7 +140,7 @@ impl Running<'_> {
             self.socket_at(id).local_ip().map(|it| it.ip()).filter(|it| !it.is_unspecified());
         let own = envelope.map(|it| match it.group {
             Some((_, interface)) => self.address_on(interface).into(),
-            None => bound.unwrap_or(self.source_for(it.from.ip())),
+            None => it.to.or(bound).unwrap_or(self.source_for(it.from.ip())),
         });
         let mut received = Received { bytes: Vec::new(), is_cut: false, room };
         for option @ (level, _) in asked_for(self.socket_at(id)) {

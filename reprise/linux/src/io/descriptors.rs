@@ -3,7 +3,7 @@
 use super::{Descriptor, Kind, ObjectId};
 use crate::Stream;
 use crate::errno::{EBADF, EINVAL, EMFILE, ENOTTY, Result};
-use crate::kernel::{Answer, Kernel, Running, Stop, ThreadId, Wait, fail, unsupported};
+use crate::kernel::{Answer, Kernel, Running, Stop, ThreadId, fail, unsupported};
 use libc::{O_CLOEXEC, O_NONBLOCK, O_RDONLY, O_WRONLY};
 
 const DESCRIPTORS_MAX: usize = 65_536;
@@ -91,11 +91,7 @@ impl Running<'_> {
     pub fn close(&mut self, descriptor: i32) -> Answer {
         let object =
             self.process_mut().descriptors.remove(descriptor as usize).ok_or(EBADF)?.object;
-        if let Kind::File(file) = self.io.kind(object) {
-            let (inode, process) = (file.inode, self.current_process);
-            self.io.drop_process_locks(process, Some(inode));
-            self.wake_all(|wait| wait == Wait::Lock);
-        }
+        self.unlock_on_close(object);
         self.release(object);
         Ok(0)
     }
@@ -166,8 +162,11 @@ impl Running<'_> {
                 self.close_connection(connection);
             }
             Kind::Listener(waiting) => {
-                waiting.into_iter().for_each(|connection| self.release_one(connection, in_flight));
-                self.close_unused_listeners();
+                for connection in waiting {
+                    self.reset_unaccepted(connection);
+                    self.release_one(connection, in_flight);
+                }
+                self.update_listeners();
             }
             _ => {}
         }
@@ -236,7 +235,7 @@ impl Running<'_> {
             libc::FIONCLEX => return self.fcntl(descriptor, libc::F_SETFD, 0),
             libc::FIONREAD => {
                 let unread = match self.kernel.io.kind(id) {
-                    Kind::Channel(channel) => channel.unread(),
+                    Kind::Channel(_) => self.unread_in_channel(id),
                     Kind::Udp(inbox) => inbox.next_length(),
                     Kind::ReadOnly(file) => file.size().saturating_sub(file.offset) as usize,
                     Kind::File(file) => file.size().saturating_sub(file.offset) as usize,

@@ -88,7 +88,7 @@ impl Kernel {
                 }
                 (0, &mut directory.position)
             }
-            Kind::Null | Kind::Zero | Kind::Random | Kind::Choices => return Ok(0),
+            Kind::Null | Kind::Zero | Kind::Full | Kind::Random | Kind::Choices => return Ok(0),
             _ => return fail(ESPIPE),
         };
         let target = match whence {

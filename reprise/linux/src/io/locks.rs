@@ -39,23 +39,18 @@ impl Io {
             it.owner != Owner::Process(process) || inode.is_some_and(|inode| inode != it.inode)
         });
     }
-
-    /// What is not on the disk gets a number that no inode has.
-    fn inode_of(&self, id: ObjectId) -> u64 {
-        let by_name = |path: &str| xxhash_rust::xxh3::xxh3_64(path.as_bytes()) | 1 << 63;
-        match &self.objects[id].kind {
-            Kind::File(file) => file.inode,
-            Kind::Directory(directory) => {
-                let metadata = directory.handle.as_ref().and_then(|it| it.metadata());
-                metadata.map_or_else(|| by_name(&directory.path), |it| it.inode)
-            }
-            Kind::ReadOnly(file) => by_name(&file.path),
-            _ => !(id as u64),
-        }
-    }
 }
 
 impl Kernel {
+    /// Closing any descriptor of a file drops the process's locks on that.
+    pub(super) fn unlock_on_close(&mut self, id: ObjectId) {
+        if !self.io.locks.is_empty() && self.io.objects[id].flags & libc::O_PATH == 0 {
+            let inode = self.inode_of(id);
+            self.io.drop_process_locks(self.current_process, Some(inode));
+            self.wake_all(|wait| wait == Wait::Lock);
+        }
+    }
+
     pub(super) fn drop_object_locks(&mut self, id: ObjectId) {
         let count = self.io.locks.len();
         self.io
@@ -113,7 +108,7 @@ impl Kernel {
 
     pub fn flock(&mut self, descriptor: i32, operation: i32) -> Answer {
         let id = self.opened_object(descriptor)?;
-        let inode = self.io.inode_of(id);
+        let inode = self.inode_of(id);
         let is_exclusive = operation & libc::LOCK_EX != 0;
         let lock = Lock { inode, owner: Owner::WholeFile(id), bytes: 0..u64::MAX, is_exclusive };
         // Unlike `fcntl`, it gives up a lock of the other kind before it asks for this one.
@@ -127,7 +122,7 @@ impl Kernel {
     pub(super) fn lock_range(&mut self, id: ObjectId, command: i32, pointer: u64) -> Answer {
         use libc::{F_GETLK, F_OFD_GETLK, F_OFD_SETLKW, F_SETLKW, F_UNLCK, F_WRLCK};
         let [kind_and_whence, start, length]: [i64; 3] = self.memory().read(pointer)?;
-        let (kind, inode) = (i32::from(kind_and_whence as i16), self.io.inode_of(id));
+        let (kind, inode) = (i32::from(kind_and_whence as i16), self.inode_of(id));
         let only_asks = matches!(command, F_GETLK | F_OFD_GETLK);
         match (kind, self.io.objects[id].flags & libc::O_ACCMODE) {
             (libc::F_RDLCK, libc::O_WRONLY) | (F_WRLCK, libc::O_RDONLY) if !only_asks => {

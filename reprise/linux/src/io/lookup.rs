@@ -1,12 +1,12 @@
 //! Resolving paths, and symbolic links.
 
-use super::Kind;
 use super::files::OpenFile;
 use super::overlay::Place;
-use super::paths::{OpenDirectory, errno};
-use super::synthetic::ReadOnlyFile;
+use super::paths::{OpenDirectory, REMOVED, errno};
+use super::synthetic::{DEVICE_LINKS, ReadOnlyFile};
+use super::{Kind, ObjectId};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, fail};
+use crate::kernel::{Answer, Kernel, ProcEntry, fail};
 use crate::memory::{from_bytes, raw_bytes};
 use crate::root::LINKS_MAX;
 use libc::{AT_FDCWD, S_IFLNK, S_IFMT};
@@ -90,28 +90,25 @@ impl Kernel {
             (None, Some(file)) => (file.attributes.mode? & S_IFMT == S_IFLNK)
                 .then(|| from_bytes(&self.io.tree.peek_contents(&place.path))),
             (None, None) if let Some(device) = place.path.strip_prefix("/dev/") => {
-                let links = [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")];
-                let (_, number) = links.into_iter().find(|&(name, _)| name == device)?;
+                let (_, number) = DEVICE_LINKS.into_iter().find(|&(name, _)| name == device)?;
                 Some(format!("/proc/self/fd{number}"))
             }
-            (None, None) => match self.within_own_process(&place.path)? {
-                "/exe" => Some(self.process().program.clone()),
-                "/cwd" => Some(self.process().directory.clone()),
-                "/root" => Some("/".into()),
-                _ => self.path_of_descriptor(self.descriptor_at(&place.path)?).map(String::from),
+            (None, None) => match self.proc_entry(&place.path)? {
+                ProcEntry::Link(target) => Some(target),
+                ProcEntry::Object(id) => self.path_of_object(id).map(String::from),
+                _ => None,
             },
         }
     }
 
-    /// The open descriptor that a path in `/proc` stands for.
-    pub(super) fn descriptor_at(&self, path: &str) -> Option<i32> {
-        let descriptor = self.within_own_process(path)?.strip_prefix("/fd/")?.parse().ok()?;
-        self.object_of(descriptor).is_ok().then_some(descriptor)
+    /// The open object that a path in `/proc` stands for.
+    pub(super) fn object_at(&self, path: &str) -> Option<ObjectId> {
+        if let ProcEntry::Object(id) = self.proc_entry(path)? { Some(id) } else { None }
     }
 
-    fn path_of_descriptor(&self, descriptor: i32) -> Option<&str> {
-        match &self.io.objects[self.object_of(descriptor).ok()?].kind {
-            Kind::File(file) if file.handle.metadata()?.links == 0 => None,
+    fn path_of_object(&self, id: ObjectId) -> Option<&str> {
+        match &self.io.objects[id].kind {
+            Kind::File(file) if self.io.tree.peek(&file.path)?.inode != file.inode => None,
             Kind::Directory(OpenDirectory { path, .. })
             | Kind::File(OpenFile { path, .. })
             | Kind::ReadOnly(ReadOnlyFile { path, .. }) => Some(path),
@@ -122,9 +119,9 @@ impl Kernel {
     pub fn readlink(&mut self, directory: i32, pointer: u64, out: u64, room: u64) -> Answer {
         let path =
             self.path_at(directory, pointer, self.last_unless_slash(pointer, Last::Keep)?)?;
-        let target = match (self.link_at(&self.place(&path)), self.descriptor_at(&path)) {
-            (Some(target), _) => target,
-            (None, Some(descriptor)) => match &self.io.objects[self.object_of(descriptor)?].kind {
+        let target = match (self.link_at(&self.place(&path)), self.object_at(&path)) {
+            (Some(target), _) => target.replace(REMOVED, " (deleted)"),
+            (None, Some(id)) => match &self.io.objects[id].kind {
                 Kind::File(file) => format!("{} (deleted)", file.path),
                 _ => "anon_inode:[simulated]".into(),
             },
@@ -149,6 +146,7 @@ impl Kernel {
         self.io.tree.install_contents(inode, &target);
         self.io.tree.change_attributes(inode, &|it| it.mode = Some(S_IFLNK | 0o777));
         self.touch(inode);
+        self.touch_parent(&path);
         Ok(0)
     }
 

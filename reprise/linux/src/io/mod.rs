@@ -20,6 +20,7 @@ mod passing;
 mod paths;
 mod permissions;
 mod poll;
+mod root_file;
 mod shared_mappings;
 mod socket_options;
 mod sockets;
@@ -37,6 +38,7 @@ pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
 pub(crate) use lookup::Last;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
+pub(crate) use tmpfs::MOUNT_POINT;
 pub(crate) use transfer::{Buffers, Transfer};
 pub(crate) use uring::Work;
 
@@ -73,6 +75,7 @@ enum Kind {
     Output(Stream),
     Null,
     Zero,
+    Full,
     Random,
     Choices,
     ReadOnly(synthetic::ReadOnlyFile),
@@ -99,6 +102,7 @@ enum Kind {
 /// What the machine keeps in memory from one life of the node to the next, until it loses power.
 #[derive(Default)]
 struct Volatile {
+    boot_id: u64,
     files: Arc<tmpfs::Tmpfs>,
     segments: Mutex<system_v::Segments>,
     /// The code that the image did not have ready.
@@ -117,12 +121,12 @@ pub(crate) struct Io {
     connections: BTreeMap<SocketId, ObjectId>,
     /// The simulator's listener on each port. Sockets with different addresses may share one.
     listeners: BTreeMap<u16, SocketId>,
-    /// The address that each connection within the node is for, by its port, until it arrives.
-    local_destinations: BTreeMap<u16, IpAddr>,
+    /// The source and destination of each connection within the node, by their ports, until it arrives.
+    local_routes: BTreeMap<[u16; 2], [IpAddr; 2]>,
     ports_assigned: u16,
     /// When input from another machine may next be reported.
     next_report_of_input: u64,
-    /// By port, the latest accepted connection to enter TIME_WAIT, and when that ends.
+    /// By port, the latest connection to enter TIME_WAIT, and when that ends.
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
     locks: Vec<locks::Lock>,
@@ -145,8 +149,9 @@ pub(crate) struct Io {
 }
 
 impl Io {
-    pub fn new(machine: &mut dyn Machine) -> Io {
-        let kept = machine.volatile_state().get_or_insert_with(|| Arc::new(Volatile::default()));
+    pub fn new(machine: &mut dyn Machine, luck: u64) -> Io {
+        let new = || Arc::new(Volatile { boot_id: luck, ..Volatile::default() }) as _;
+        let kept = machine.volatile_state().get_or_insert_with(new);
         let volatile: Arc<Volatile> = kept.clone().downcast().expect("only this crate sets it");
         Io {
             tree: Arc::new(tmpfs::Mounts::new(machine.files(), volatile.files.clone())),
@@ -157,7 +162,7 @@ impl Io {
             objects: Slab::default(),
             connections: BTreeMap::new(),
             listeners: BTreeMap::new(),
-            local_destinations: BTreeMap::new(),
+            local_routes: BTreeMap::new(),
             ports_assigned: 0,
             next_report_of_input: 0,
             time_waits: BTreeMap::new(),
@@ -172,6 +177,11 @@ impl Io {
             sync_failures: BTreeMap::new(),
             scratch: Vec::new(),
         }
+    }
+
+    /// Stays the same until the machine loses power.
+    pub fn boot_id(&self) -> u64 {
+        self.volatile.boot_id
     }
 
     /// Adds an object to which no descriptor refers yet.

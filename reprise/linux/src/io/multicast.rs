@@ -193,7 +193,7 @@ impl Running<'_> {
             false => (socket.time_to_live(), true),
         };
         let ttl = ancillary.ttl.unwrap_or(ttl);
-        let envelope = Envelope { from, group: Some((to.ip(), interface)), ttl };
+        let envelope = Envelope { from, to: None, group: Some((to.ip(), interface)), ttl };
         if loops || interface == Interface::Loopback {
             self.deliver_to_group(envelope, to.port(), payload);
         }

@@ -5,10 +5,14 @@
 //! stands for the root's entry. That inode gets contents of its own when a file is opened for
 //! writing, or when a directory is to lose one of the root's names. So every change is an ordinary
 //! change to the disk, and a power loss undoes it as it would any other.
+//!
+//! All the names of a file are adopted at once, while they are still where the root has them.
 
-use super::Kind;
 use super::files::OpenFile;
 use super::paths::errno;
+use super::stat::number_in_root;
+use super::synthetic::ReadOnlyFile;
+use super::{Kind, ObjectId};
 use crate::errno::{EEXIST, EROFS, Result};
 use crate::kernel::Kernel;
 use crate::root::{Entry, EntryId};
@@ -31,7 +35,8 @@ impl Place {
     }
 }
 
-fn split(path: &str) -> (&str, &str) {
+/// A path's directory, and its last name.
+pub(super) fn split(path: &str) -> (&str, &str) {
     path.rsplit_once('/').unwrap_or_default()
 }
 
@@ -82,6 +87,25 @@ impl Kernel {
                 let (mode, modified) = (Some(mode), Some(modified));
                 let attributes = Attributes { mode, modified, origin, has_own_contents: false };
                 self.io.tree.install(&place.path, place.is_directory() == Some(true), attributes);
+                if self.image.roots.links(id) > 1 {
+                    self.adopt_other_names(id, &place.path);
+                }
+            }
+        }
+    }
+
+    fn adopt_linked_files(&self, directory: EntryId, path: &str) {
+        for (rest, _) in self.image.roots.linked_files(directory) {
+            self.adopt(&format!("{path}{rest}"));
+        }
+    }
+
+    fn adopt_other_names(&self, file: EntryId, adopted: &str) {
+        let is_free = |it: Place| it.disk.is_none() && it.beneath.is_some_and(|(id, _)| id == file);
+        for (path, id) in self.image.roots.linked_files(self.root) {
+            if id == file && is_free(self.place(&path)) {
+                self.adopt(split(&path).0);
+                self.io.tree.install_link(adopted, &path);
             }
         }
     }
@@ -94,6 +118,8 @@ impl Kernel {
         }
         let inode = self.adopt(path).expect("the root has it").inode;
         if entry.is_directory() {
+            // It can be moved from now on without another look at the root.
+            self.adopt_linked_files(id, path);
             let directory = self.place(path);
             for (name, _) in self.image.roots.children(id) {
                 self.tie_to_root(&self.place_in(&directory, &name));
@@ -106,14 +132,29 @@ impl Kernel {
         Ok(())
     }
 
-    /// Those who have a file open already must see what is written to it.
+    fn readers_of(&self, entry: EntryId) -> Vec<ObjectId> {
+        self.io
+            .objects
+            .find_all(|it| matches!(&it.kind, Kind::ReadOnly(it) if it.entry == Some(entry)))
+    }
+
+    /// Those who have a file open or mapped already must see what is written to it.
     fn move_readers(&mut self, entry: EntryId, inode: u64, path: &str) -> Result<()> {
-        let reads_it = |kind: &Kind| matches!(kind, Kind::ReadOnly(it) if it.entry == Some(entry));
-        for reader in self.io.objects.find_all(|it| reads_it(&it.kind)) {
-            let handle = self.io.tree.open(path).map_err(errno)?;
-            let offset = self.offset_of(reader).map_or(0, |it| *it);
-            let (path, failures) = (path.into(), self.sync_failures(inode));
-            *self.io.kind(reader) = Kind::File(OpenFile { handle, inode, offset, path, failures });
+        let readers = self.readers_of(entry);
+        if readers.is_empty() && self.mapped_files(number_in_root(entry)).next().is_none() {
+            return Ok(());
+        }
+        let handle = self.io.tree.open(path).map_err(errno)?;
+        for file in self.mapped_files(number_in_root(entry)) {
+            (file.handle, file.inode) = (handle.clone(), inode);
+        }
+        for reader in readers {
+            let (handle, failures) = (handle.clone(), self.sync_failures(inode));
+            let kind = self.io.kind(reader);
+            if let Kind::ReadOnly(ReadOnlyFile { path, offset, .. }) = kind {
+                let (offset, path) = (*offset, std::mem::take(path));
+                *kind = Kind::File(OpenFile { handle, inode, offset, path, failures });
+            }
         }
         Ok(())
     }
@@ -130,8 +171,11 @@ impl Kernel {
     /// Readies the disk for a call that takes a name from whatever has it.
     pub(super) fn prepare_to_move(&mut self, path: &str) -> Result<()> {
         let (directory, name) = split(path);
-        if self.place(path).beneath.is_some_and(|(_, it)| it.is_read_only) {
-            return Err(EROFS);
+        if let Some((id, entry)) = self.place(path).beneath {
+            if entry.is_read_only {
+                return Err(EROFS);
+            }
+            self.adopt_linked_files(id, path);
         }
         self.adopt(directory);
         match self.place(directory).beneath.and_then(|(id, _)| self.image.roots.child(id, name)) {
@@ -143,10 +187,12 @@ impl Kernel {
     /// The same, if a directory must be empty for that.
     pub(super) fn prepare_to_remove(&mut self, path: &str) -> Result<()> {
         self.prepare_to_move(path)?;
-        if self.place(path).is_directory() == Some(true) {
-            self.take_contents(path)
-        } else {
-            Ok(())
+        match self.place(path).beneath {
+            // An open file of the root is known by its path.
+            Some((id, entry)) if entry.is_directory() || !self.readers_of(id).is_empty() => {
+                self.take_contents(path)
+            }
+            _ => Ok(()),
         }
     }
 }

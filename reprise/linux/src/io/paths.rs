@@ -1,18 +1,22 @@
 //! Calls that take paths.
 
 use super::files::OpenFile;
+use super::overlay::split;
 use super::stat::{inode_number, number_in_root};
 use super::synthetic::{ReadOnlyFile, Synthetic};
 use super::tmpfs::require_one_file_system;
 use super::{Kind, Last};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Stop, fail};
+use crate::kernel::{Answer, Kernel, Stop, fail, is_missing_from_proc};
 use crate::memory::raw_bytes;
 use libc::{AT_FDCWD, O_ACCMODE, O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TMPFILE, O_TRUNC};
 use libc::{O_CLOEXEC, O_NOFOLLOW, O_PATH};
 use reprise_host::{File, PathError};
 use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// Ends the path of a directory that has been removed, so that nothing else can have that path.
+pub(super) const REMOVED: char = '\0';
 
 pub(super) struct OpenDirectory {
     pub path: String,
@@ -63,6 +67,15 @@ impl Kernel {
         self.path_at(directory, pointer, Last::Keep)
     }
 
+    /// Fails unless something has this path.
+    fn require(&self, path: &str) -> Result<()> {
+        if self.place(path).is_directory().is_some() {
+            Ok(())
+        } else {
+            self.status_of_path(path).map(drop)
+        }
+    }
+
     pub fn open(&mut self, directory: i32, pointer: u64, flags: i32, mode: u32) -> Answer {
         let is_path = flags & O_PATH != 0;
         let flags =
@@ -80,9 +93,9 @@ impl Kernel {
         if is_exclusive && self.link_at(&self.place(&path)).is_some() {
             return fail(EEXIST);
         }
-        if let Some(descriptor) = self.descriptor_at(&path) {
-            return match &self.io.objects[self.object_of(descriptor)?].kind {
-                Kind::Directory(_) => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
+        if let Some(id) = self.object_at(&path) {
+            return match &self.io.objects[id].kind {
+                Kind::Directory(_) => self.add_descriptor(id, 0, flags & O_CLOEXEC != 0),
                 _ if flags & O_DIRECTORY != 0 => fail(ENOTDIR),
                 Kind::File(it) => {
                     let file = OpenFile { offset: 0, ..it.clone() };
@@ -91,7 +104,7 @@ impl Kernel {
                     }
                     self.open_object(Kind::File(file), flags)
                 }
-                _ => self.duplicate(descriptor, 0, flags & O_CLOEXEC != 0),
+                _ => self.add_descriptor(id, 0, flags & O_CLOEXEC != 0),
             };
         }
         let synthetic = match self.synthetic(&path) {
@@ -130,8 +143,11 @@ impl Kernel {
             Err(PathError::NotFound) if flags & O_CREAT != 0 => {
                 self.prepare_to_add(&path)?;
                 let handle = self.io.tree.create(&path).map_err(errno)?;
-                self.record_creation(handle.metadata(), mode & 0o7777);
+                self.record_creation(&path, handle.metadata(), mode & 0o7777);
                 Some(handle)
+            }
+            Err(PathError::NotFound) if is_missing_from_proc(&path) => {
+                return Err(Stop::Refused(ENOENT));
             }
             Err(error) => return fail(errno(error)),
         };
@@ -190,7 +206,7 @@ impl Kernel {
         let path = self.name_at((directory, pointer))?;
         self.prepare_to_add(&path)?;
         self.io.tree.make_directory(&path).map_err(errno)?;
-        self.record_creation(self.io.tree.stat(&path).ok(), mode & 0o1777);
+        self.record_creation(&path, self.io.tree.stat(&path).ok(), mode & 0o1777);
         Ok(0)
     }
 
@@ -205,12 +221,18 @@ impl Kernel {
             0 => self.io.tree.remove_file(&path).map_err(errno)?,
             _ => self.io.tree.remove_directory(&path).map_err(errno)?,
         }
+        self.touch_parent(&path);
+        if flags & libc::AT_REMOVEDIR != 0 {
+            self.follow_move(&path, &format!("{path}{REMOVED}"));
+        }
         Ok(0)
     }
 
     pub fn rename(&mut self, from: (i32, u64), to: (i32, u64), flags: u32) -> Answer {
         let needs_directory = self.ends_with_slash(to.1)?;
-        let (from, to) = (self.name_at(from)?, self.name_at(to)?);
+        let from = self.name_at(from)?;
+        self.require(split(&from).0)?;
+        let to = self.name_at(to)?;
         require_one_file_system(&from, &to)?;
         self.prepare_to_move(&from)?;
         self.prepare_to_remove(&to)?;
@@ -223,11 +245,27 @@ impl Kernel {
         if flags & !libc::RENAME_NOREPLACE != 0 {
             return Err(Stop::Refused(EINVAL));
         }
-        if flags != 0 && found(self.io.tree.stat(&to))?.is_some() {
+        let [moved, replaced] = [&from, &to].map(|it| self.io.tree.peek(it));
+        if moved.is_some() && flags != 0 && found(self.io.tree.stat(&to))?.is_some() {
             return fail(EEXIST);
         }
+        if moved.is_some() && from.strip_prefix(&to).is_some_and(|rest| rest.starts_with('/')) {
+            return fail(ENOTEMPTY);
+        }
         self.io.tree.rename(&from, &to).map_err(errno)?;
-        // Open directories and working directories are known by their paths, so those follow.
+        if moved != replaced {
+            self.touch_parent(&from);
+            self.touch_parent(&to);
+            if replaced.is_some_and(|it| it.is_directory) {
+                self.follow_move(&to, &format!("{to}{REMOVED}"));
+            }
+            self.follow_move(&from, &to);
+        }
+        Ok(0)
+    }
+
+    /// Open directories and working directories are known by their paths, so those follow.
+    fn follow_move(&mut self, from: &str, to: &str) {
         let open = self.io.objects.iter_mut().filter_map(|(_, object)| match &mut object.kind {
             Kind::Directory(OpenDirectory { path, .. })
             | Kind::File(OpenFile { path, .. })
@@ -235,27 +273,36 @@ impl Kernel {
             _ => None,
         });
         for path in open.chain(self.processes.iter_mut().map(|(_, it)| &mut it.directory)) {
-            if path.strip_prefix(&from).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
+            if path.strip_prefix(from).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
             {
-                path.replace_range(..from.len(), &to);
+                path.replace_range(..from.len(), to);
             }
         }
-        Ok(0)
     }
 
     pub fn link(&mut self, from: (i32, u64), to: (i32, u64), flags: i32) -> Answer {
         let needs_directory = self.ends_with_slash(to.1)?;
         let last = if flags & libc::AT_SYMLINK_FOLLOW != 0 { Last::Follow } else { Last::Keep };
-        let (from, to) = (self.path_at(from.0, from.1, last)?, self.name_at(to)?);
-        if needs_directory && self.io.tree.peek(&to).is_none() {
+        let from = self.path_at(from.0, from.1, last)?;
+        self.require(&from)?;
+        let to = self.name_at(to)?;
+        if self.place(&to).is_directory().is_some() {
+            return fail(EEXIST);
+        }
+        if needs_directory {
             return fail(ENOENT);
         }
+        self.require(split(&to).0)?;
         self.prepare_to_add(&to)?;
         require_one_file_system(&from, &to)?;
         self.take_contents(&from)?;
         match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),
-            result => result.map(|()| 0).map_err(|error| errno(error).into()),
+            Err(error) => fail(errno(error)),
+            Ok(()) => {
+                self.touch_parent(&to);
+                Ok(0)
+            }
         }
     }
 
@@ -275,6 +322,9 @@ impl Kernel {
     }
 
     pub fn getcwd(&mut self, out: u64, room: u64) -> Answer {
+        if self.process().directory.ends_with(REMOVED) {
+            return fail(ENOENT);
+        }
         let path = [raw_bytes(&self.process().directory), vec![0]].concat();
         if path.len() as u64 > room {
             return fail(ERANGE);
@@ -295,7 +345,10 @@ impl Kernel {
             entries.push((name, number_in_root(id), roots.entry(id).mode));
         }
         entries.extend([".", ".."].map(|name| (name.into(), 1, libc::S_IFDIR)));
-        entries.extend(self.synthetic_entries(path).into_iter().map(|it| (it, 1, libc::S_IFLNK)));
+        for name in self.synthetic_entries(path) {
+            let mode = self.status_of_path(&join(path, &name))?.mode;
+            entries.push((name, 1, mode));
+        }
         entries.sort_by(|a, b| a.0.cmp(&b.0));
         entries.dedup_by(|a, b| a.0 == b.0);
         // ext4 lists names by a hash of them.

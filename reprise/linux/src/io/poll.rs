@@ -81,7 +81,12 @@ impl Kernel {
     pub fn epoll_ctl(&mut self, epoll: i32, operation: i32, descriptor: i32, event: u64) -> Answer {
         let (epoll, id) = (self.epoll_of(epoll)?, self.object_of(descriptor)?);
         match self.io.kind(id) {
-            Kind::File(_) | Kind::Directory(_) | Kind::ReadOnly(_) | Kind::Null | Kind::Zero => {
+            Kind::File(_)
+            | Kind::Directory(_)
+            | Kind::ReadOnly(_)
+            | Kind::Null
+            | Kind::Zero
+            | Kind::Full => {
                 return fail(EPERM);
             }
             _ if id == epoll => return fail(EINVAL),

@@ -17,6 +17,7 @@ use super::files::{OpenFile, errno, size_of};
 use crate::errno::{EACCES, EINVAL, ENODEV, ENOMEM, Result};
 use crate::kernel::{Answer, GuestProcess, Kernel, ProcessId, Running, fail};
 use crate::memory::{AddressSpace, Purpose};
+use crate::root::EntryId;
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use std::collections::{BTreeMap, BTreeSet};
@@ -254,22 +255,27 @@ impl Kernel {
         let id = self.opened_object(descriptor)?;
         let access = self.io.objects[id].flags & libc::O_ACCMODE;
         let (length, writes) = ((range.end - range.start) as usize, allowed == Access::All);
-        let bytes = match self.io.kind(id) {
+        let following = |file: OpenFile, size| SharedMapping {
+            range: range.clone(),
+            size,
+            file: OpenFile { offset, ..file },
+            allowed,
+            is_private: !is_shared,
+            may_be_writable: is_shared && access == libc::O_RDWR,
+            watched: BTreeMap::new(),
+            hidden: BTreeSet::new(),
+        };
+        let may_change = |&entry: &EntryId| !self.image.roots.entry(entry).is_read_only;
+        let bytes = match &self.io.objects[id].kind {
             _ if access == libc::O_WRONLY || is_shared && writes && access != libc::O_RDWR => {
                 return Err(EACCES);
             }
-            Kind::File(file) => {
-                let mapping = SharedMapping {
-                    range,
-                    size: file.size(),
-                    file: OpenFile { offset, ..file.clone() },
-                    allowed,
-                    is_private: !is_shared,
-                    may_be_writable: is_shared && access == libc::O_RDWR,
-                    watched: BTreeMap::new(),
-                    hidden: BTreeSet::new(),
-                };
-                return self.share(mapping);
+            Kind::File(file) => return self.share(following(file.clone(), file.size())),
+            Kind::ReadOnly(file)
+                if let Some(entry) = file.entry.filter(may_change)
+                    && !file.is_code() =>
+            {
+                return self.share(following(self.open_in_root(entry), file.size()));
             }
             Kind::ReadOnly(file) => file.part(offset, length),
             Kind::Zero => Default::default(),
@@ -300,6 +306,12 @@ impl Kernel {
         self.process_mut().shared_mappings.push(mapping);
         self.process_mut().detach_private_pages();
         Ok(())
+    }
+
+    /// What each mapping of an inode, in any process, has open.
+    pub(super) fn mapped_files(&mut self, inode: u64) -> impl Iterator<Item = &mut OpenFile> {
+        let mappings = self.processes.iter_mut().flat_map(|(_, it)| &mut it.shared_mappings);
+        mappings.map(|it| &mut it.file).filter(move |it| it.inode == inode)
     }
 
     /// The shared mapping that holds an address, from there on.

@@ -221,9 +221,7 @@ impl Running<'_> {
                 let micros = socket.timeouts[usize::from(name == SO_SNDTIMEO)] / 1_000;
                 bytemuck::bytes_of(&[micros / 1_000_000, micros % 1_000_000]).to_vec()
             }
-            (SOL_SOCKET, SO_PEERCRED) => {
-                bytemuck::bytes_of(&[self.process().pid, 1000, 1000]).to_vec()
-            }
+            (SOL_SOCKET, SO_PEERCRED) => bytemuck::bytes_of(&socket.credentials).to_vec(),
             (SOL_SOCKET, SO_LINGER) => {
                 [int(socket.linger.is_some().into()), int(socket.linger.unwrap_or(0))].concat()
             }
@@ -232,8 +230,8 @@ impl Running<'_> {
                 let algorithm = ALGORITHMS[socket.option(level, name) as usize];
                 format!("{algorithm:\0<ALGORITHM_BYTES$}").into()
             }
-            // The state is ESTABLISHED, and every counter is zero.
-            (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
+            // Every counter is zero.
+            (IPPROTO_TCP, TCP_INFO) => [&[self.tcp_state(id) as u8][..], &[0; 231]].concat(),
             _ if number(level, name).is_some() => int(socket.number(level, name)),
             _ => return unknown(level, name),
         };

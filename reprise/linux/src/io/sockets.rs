@@ -3,14 +3,14 @@
 use super::addresses::Address;
 use super::multicast::{Multicast, is_group, refuse_ipv6_group};
 use super::udp::Inbox;
-use super::{Buffers, Kind, ObjectId, Transfer};
+use super::{Buffers, Kind, Last, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, Wait, fail, unsupported};
 use libc::{
     AF_INET, AF_INET6, AF_NETLINK, AF_UNIX, O_CLOEXEC, O_NONBLOCK, O_RDWR, SOCK_DGRAM, SOCK_STREAM,
 };
 use std::collections::{BTreeMap, VecDeque};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 /// The simulator gives connections higher ports than these.
 const AUTOMATIC_PORTS: std::ops::Range<u16> = 20_000..30_000;
@@ -22,6 +22,14 @@ pub(super) struct Socket {
     pub style: i32,
     pub local: Option<Address>,
     pub peer: Option<Address>,
+    /// What `bind` was asked for, which outlives a connection.
+    pub bound: Option<SocketAddr>,
+    /// The inode that stands for a Unix socket's name.
+    pub file: Option<u64>,
+    /// Whether it is a Unix socket that a listener made.
+    pub is_accepted: bool,
+    /// The process, user and group of a Unix socket's peer, or of a listener itself.
+    pub credentials: [u32; 3],
     /// For receiving and for sending, in nanoseconds. Zero is none.
     pub timeouts: [u64; 2],
     /// The seconds of `SO_LINGER`, if that is on.
@@ -40,6 +48,10 @@ impl Socket {
             style,
             local: None,
             peer: None,
+            bound: None,
+            file: None,
+            is_accepted: false,
+            credentials: [0, u32::MAX, u32::MAX],
             timeouts: [0; 2],
             linger: None,
             backlog: 0,
@@ -68,16 +80,39 @@ impl Socket {
         self.local.as_ref()?.ip()
     }
 
+    /// Whether it is bound so as to get what is sent to one of the machine's addresses.
+    pub fn is_at(&self, address: SocketAddr) -> bool {
+        self.local_ip().filter(|own| own.port() == address.port()).is_some_and(|own| {
+            match own.ip() {
+                IpAddr::V4(ip) if ip.is_unspecified() => address.is_ipv4(),
+                IpAddr::V6(ip) if ip.is_unspecified() => address.is_ipv6() || !self.is_ipv6_only(),
+                ip => ip == address.ip(),
+            }
+        })
+    }
+
+    /// Of the sockets that could take something, the one for which this is greatest does.
+    pub fn precedence(&self) -> impl Ord + use<> {
+        let is_exact = self.local_ip().is_some_and(|it| !it.ip().is_unspecified());
+        (is_exact, self.peer.is_some(), self.family == AF_INET)
+    }
+
+    /// Forgets its peer, and whatever part of its address `bind` did not name.
+    pub fn disconnect(&mut self) {
+        (self.local, self.peer) = (self.bound.map(Address::Ip), None);
+    }
+
+    fn has_name(&self) -> bool {
+        self.local.as_ref().is_some_and(|it| it.ip().is_none_or(|it| it.port() != 0))
+    }
+
     /// Whether two sockets of one style cannot both have their addresses.
     fn collides_with(&self, other: &Socket) -> bool {
         let Some((mine, theirs)) = self.local_ip().zip(other.local_ip()) else { return false };
 
         let shares_port = |it: &Socket| it.option(libc::SOL_SOCKET, libc::SO_REUSEPORT) != 0;
-        let overlap =
-            mine.ip() == theirs.ip() || mine.ip().is_unspecified() || theirs.ip().is_unspecified();
-        (self.style, mine.port()) == (other.style, theirs.port())
-            && overlap
-            && (self.family == other.family || !self.is_ipv6_only() && !other.is_ipv6_only())
+        self.style == other.style
+            && (self.is_at(theirs) || other.is_at(mine))
             && !(shares_port(self) && shares_port(other))
     }
 }
@@ -97,6 +132,10 @@ impl Kernel {
         let id = self.io.add(kind, O_RDWR | flags & O_NONBLOCK);
         self.io.objects[id].socket = Some(Box::new(socket));
         id
+    }
+
+    fn own_credentials(&self) -> [u32; 3] {
+        [self.process().pid, self.user().id, self.user().group]
     }
 
     fn new_socket(&mut self, family: i32, style_and_flags: i32) -> ObjectId {
@@ -126,8 +165,11 @@ impl Kernel {
             return fail(EOPNOTSUPP);
         }
         let ends = [(); 2].map(|()| self.new_socket(family, flags));
-        ends.iter().for_each(|&end| self.socket_at(end).peer = Some(Address::unspecified(AF_UNIX)));
-        self.join(ends, flags & 0xf != SOCK_STREAM);
+        for end in ends {
+            self.socket_at(end).peer = Some(Address::unspecified(AF_UNIX));
+            self.socket_at(end).credentials = self.own_credentials();
+        }
+        self.join(ends);
         self.open_pair(ends, flags, out)
     }
 
@@ -176,26 +218,21 @@ impl Kernel {
     /// Gives a socket some address, unless it has one.
     pub(super) fn bind_anywhere(&mut self, id: ObjectId) -> Result<SocketAddr> {
         let socket = self.socket_at(id);
-        if let (None, Some(any)) = (&socket.local, Address::unspecified(socket.family).ip()) {
+        if !socket.has_name()
+            && let Some(any) = socket.bound.or(Address::unspecified(socket.family).ip())
+        {
             self.bind_to(id, any)?;
         }
         self.socket_at(id).local_ip().ok_or(EINVAL)
     }
 
-    /// A Unix socket's name in the form by which sockets are matched.
-    fn absolute_name(&self, name: &str) -> Result<String> {
-        match name.starts_with('\0') {
-            true => Ok(name.into()),
-            false => self.resolve(&self.process().directory, name, super::Last::Follow),
-        }
-    }
-
     pub fn bind(&mut self, descriptor: i32, pointer: u64, length: u64) -> Answer {
         let (id, address) = (self.socket_of(descriptor)?, self.read_address(pointer, length)?);
-        let socket = self.socket_at(id);
+        let (socket, asked) = (self.socket_at(id), address.ip());
         match address {
+            Address::Ip(SocketAddr::V4(_)) if socket.is_ipv6_only() => return fail(EINVAL),
             Address::Netlink(_) => socket.local = Some(Address::Netlink(super::netlink::PORT)),
-            _ if socket.local.is_some() || address.ip().is_some() == (socket.family == AF_UNIX) => {
+            _ if socket.has_name() || address.ip().is_some() == (socket.family == AF_UNIX) => {
                 return fail(EINVAL);
             }
             Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
@@ -209,65 +246,81 @@ impl Kernel {
             }
             Address::Ip(address) => self.bind_to(id, address)?,
             Address::Unix(name) => {
-                let name = self.absolute_name(&name)?;
-                // An empty file stands for the socket on the disk, and outlives it as a real one does.
-                let is_taken = match name.starts_with('/') {
-                    true => self.create_socket_file(&name).err(),
-                    false => self.unix_listener(&name).map(|_| EEXIST),
-                };
-                if let Some(error) = is_taken {
-                    return fail(if error == EEXIST { EADDRINUSE } else { error });
+                if !name.starts_with('\0') {
+                    let file = self.create_socket_file(&name);
+                    self.socket_at(id).file =
+                        Some(file.map_err(|it| if it == EEXIST { EADDRINUSE } else { it })?);
+                } else if self.abstract_socket(id, &name).is_some() {
+                    return fail(EADDRINUSE);
                 }
                 self.socket_at(id).local = Some(Address::Unix(name));
             }
         }
+        self.socket_at(id).bound = asked;
         Ok(0)
     }
 
-    fn create_socket_file(&mut self, path: &str) -> Result<()> {
-        self.prepare_to_add(path)?;
-        let file = self.io.tree.create(path).map_err(super::paths::errno)?;
-        self.record_creation(file.metadata(), libc::S_IFSOCK | 0o777);
-        Ok(())
+    /// An empty file stands for the socket on the disk, and outlives it as a real one does.
+    fn create_socket_file(&mut self, name: &str) -> Result<u64> {
+        let path = self.resolve(&self.process().directory, name, Last::Keep)?;
+        self.prepare_to_add(&path)?;
+        let file = self.io.tree.create(&path).map_err(super::paths::errno)?.metadata();
+        self.record_creation(&path, file, libc::S_IFSOCK | 0o777);
+        Ok(file.ok_or(EIO)?.inode)
     }
 
-    fn unix_listener(&self, name: &str) -> Option<ObjectId> {
-        let named = self
-            .bound_sockets()
-            .filter(|(_, it)| matches!(&it.local, Some(Address::Unix(own)) if own == name));
-        named
-            .map(|(id, _)| id)
-            .filter(|&id| matches!(self.io.objects[id].kind, Kind::Listener(_)))
-            .last()
+    /// An accepted socket reports its listener's name, but does not have it.
+    fn named_socket(&self, is_it: impl Fn(&Socket) -> bool) -> Option<ObjectId> {
+        let mut objects = self.io.objects.iter();
+        objects
+            .find(|(_, it)| it.socket.as_deref().is_some_and(|it| !it.is_accepted && is_it(it)))
+            .map(|it| it.0)
+    }
+
+    /// Each style of socket has abstract names of its own.
+    fn abstract_socket(&mut self, asker: ObjectId, name: &str) -> Option<ObjectId> {
+        let style = self.socket_at(asker).style;
+        self.named_socket(|it| {
+            it.style == style && matches!(&it.local, Some(Address::Unix(own)) if own == name)
+        })
+    }
+
+    fn socket_with_file(&self, name: &str) -> Result<Option<ObjectId>> {
+        let path = self.resolve(&self.process().directory, name, Last::Follow)?;
+        let file = super::paths::found(self.io.tree.stat(&path))?.ok_or(ENOENT)?;
+        self.check_permission(Some(file), libc::W_OK)?;
+        Ok(self.named_socket(|it| it.file == Some(file.inode)))
     }
 
     fn connect_unix(&mut self, id: ObjectId, name: &str) -> Answer {
-        let name = self.absolute_name(name)?;
-        if name.starts_with('/') && super::paths::found(self.io.tree.stat(&name))?.is_none() {
-            return fail(ENOENT);
-        }
-        self.check_permission(
-            self.io.tree.peek(&name).filter(|_| name.starts_with('/')),
-            libc::W_OK,
-        )?;
-        let address = Some(Address::Unix(name.clone()));
-        if self.bound_sockets().any(|(_, it)| it.style == SOCK_DGRAM && it.local == address) {
+        let named = match name.starts_with('\0') {
+            true => self.abstract_socket(id, name),
+            false => self.socket_with_file(name)?,
+        };
+        let listener = named.ok_or(ECONNREFUSED)?;
+        let style = self.socket_at(listener).style;
+        if style != self.socket_at(id).style {
+            return fail(Errno(libc::EPROTOTYPE));
+        } else if style == SOCK_DGRAM {
             return unsupported("a Unix datagram socket");
+        } else if !matches!(self.io.kind(listener), Kind::Listener(_)) {
+            return fail(ECONNREFUSED);
         }
-        let listener = self.unix_listener(&name).ok_or(ECONNREFUSED)?;
         let backlog = self.socket_at(listener).backlog as usize;
         if matches!(self.io.kind(listener), Kind::Listener(waiting) if waiting.len() > backlog) {
             let waits = self.io.objects[id].flags & O_NONBLOCK == 0;
             return if waits { Err(Stop::Wait(Wait::AnyObject)) } else { fail(EAGAIN) };
         }
         let socket = Socket {
-            peer: Some(Address::unspecified(AF_UNIX)),
+            peer: self.socket_at(id).local.clone().or(Some(Address::unspecified(AF_UNIX))),
+            credentials: self.own_credentials(),
+            is_accepted: true,
             ..self.socket_at(listener).clone()
         };
-        let (keeps_messages, accepted) =
-            (socket.style != SOCK_STREAM, self.add_socket(Kind::Null, socket, 0));
-        self.socket_at(id).peer = Some(Address::Unix(name));
-        self.join([id, accepted], keeps_messages);
+        self.socket_at(id).credentials = self.socket_at(listener).credentials;
+        let accepted = self.add_socket(Kind::Null, socket, 0);
+        self.socket_at(id).peer = self.socket_at(listener).local.clone();
+        self.join([id, accepted]);
         self.queue_for_accept(listener, accepted);
         Ok(0)
     }
@@ -299,8 +352,11 @@ impl Running<'_> {
                 return fail(EADDRINUSE);
             }
             self.listen_on_port(port)?;
+        } else {
+            self.socket_at(id).credentials = self.own_credentials();
         }
         *self.io.kind(id) = Kind::Listener(VecDeque::new());
+        self.update_listeners();
         Ok(0)
     }
 
@@ -325,13 +381,7 @@ impl Running<'_> {
         match (self.kernel.io.kind(id), address) {
             // An unspecified family dissolves the association.
             (Kind::Udp(_), Err(EAFNOSUPPORT)) => {
-                let socket = self.socket_at(id);
-                if let Some(Address::Ip(local)) = &mut socket.local
-                    && let Some(any) = Address::unspecified(socket.family).ip()
-                {
-                    local.set_ip(any.ip());
-                }
-                socket.peer = None;
+                self.socket_at(id).disconnect();
                 Ok(0)
             }
             (_, Err(error)) => fail(error),
@@ -345,6 +395,14 @@ impl Running<'_> {
         }
     }
 
+    /// Tells the peer of a connection that its listener has gone without accepting it.
+    pub(super) fn reset_unaccepted(&mut self, id: ObjectId) {
+        match *self.io.kind(id) {
+            Kind::Tcp(connection) => self.machine().reset_socket(connection.socket),
+            _ => self.reset_peer_of_channel(id),
+        }
+    }
+
     pub fn shutdown(&mut self, descriptor: i32, how: i32) -> Answer {
         let id = self.socket_of(descriptor)?;
         let (input, output) = (how != libc::SHUT_WR, how != libc::SHUT_RD);
@@ -354,9 +412,12 @@ impl Running<'_> {
             // This is the usual way to end another thread's `accept`.
             kind @ Kind::Listener(_) => {
                 if let Kind::Listener(waiting) = std::mem::replace(kind, Kind::Unconnected) {
-                    waiting.into_iter().for_each(|connection| self.release(connection));
+                    for connection in waiting {
+                        self.reset_unaccepted(connection);
+                        self.release(connection);
+                    }
                 }
-                self.close_unused_listeners();
+                self.update_listeners();
                 self.notify(id);
             }
             // This ends other threads' reads, even if it fails.

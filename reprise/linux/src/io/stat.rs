@@ -67,7 +67,7 @@ impl Status {
 }
 
 impl Kernel {
-    pub(super) fn record_creation(&mut self, metadata: Option<Metadata>, mode: u32) {
+    pub(super) fn record_creation(&mut self, path: &str, metadata: Option<Metadata>, mode: u32) {
         let new = Attributes {
             mode: Some(mode & !self.process().umask),
             modified: Some(self.clock.wall()),
@@ -75,6 +75,14 @@ impl Kernel {
         };
         if let Some(metadata) = metadata {
             self.io.tree.change_attributes(metadata.inode, &|it| *it = new);
+        }
+        self.touch_parent(path);
+    }
+
+    /// Notes that a name has been made or removed.
+    pub(super) fn touch_parent(&mut self, path: &str) {
+        if let Some(parent) = path.rsplit_once('/').and_then(|(it, _)| self.io.tree.peek(it)) {
+            self.touch(parent.inode);
         }
     }
 
@@ -113,7 +121,8 @@ impl Kernel {
             None => Keeper::Root(path.into()),
         };
         let (inode, mode, modified) = (number_in_root(id), entry.mode, entry.modified);
-        Status { device: 1, inode, mode, size, room: size, modified, links: 1, keeper }
+        let links = self.image.roots.links(id).into();
+        Status { device: 1, inode, mode, size, room: size, modified, links, keeper }
     }
 
     pub(super) fn status_of_read_only(&self, file: &ReadOnlyFile) -> Status {
@@ -129,8 +138,8 @@ impl Kernel {
             && let (None, Some(target)) = (place.disk, self.link_at(&place))
         {
             return Ok(Status::synthetic(path, libc::S_IFLNK | 0o777, target.len() as u64));
-        } else if let Some(descriptor) = self.descriptor_at(path) {
-            return self.status_of_object(self.object_of(descriptor)?);
+        } else if let Some(id) = self.object_at(path) {
+            return self.status_of_object(id);
         }
         Ok(match self.synthetic(path) {
             Some(Synthetic::File(file)) => self.status_of_read_only(&file),
@@ -168,11 +177,19 @@ impl Kernel {
             _ if object.socket.is_some() => other(S_IFSOCK | 0o777),
             Kind::Channel(_) => other(S_IFIFO | 0o600),
             // Standard output is like a terminal, so that C programs flush each line of it.
-            Kind::Output(_) | Kind::Null | Kind::Zero | Kind::Random | Kind::Choices => {
-                other(S_IFCHR | 0o666)
-            }
+            Kind::Output(_)
+            | Kind::Null
+            | Kind::Zero
+            | Kind::Full
+            | Kind::Random
+            | Kind::Choices => other(S_IFCHR | 0o666),
             _ => other(0o600),
         })
+    }
+
+    /// A number that all of a file's objects share, whichever device has it.
+    pub(super) fn inode_of(&self, id: ObjectId) -> u64 {
+        self.status_of_object(id).map_or(!(id as u64), |it| it.device << 56 | it.inode)
     }
 
     /// A null or empty path means the descriptor itself, if `AT_EMPTY_PATH` is among the flags.

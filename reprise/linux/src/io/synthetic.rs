@@ -1,24 +1,18 @@
-//! The files that are not on the simulated disk: the root's, devices, and a little of `/proc`.
+//! The files that are not on the simulated disk: the root's, devices, and those of `/proc`.
 
 use super::Kind;
 use crate::Stream;
 use crate::errno::{EACCES, Result};
 use crate::image::file_name;
-use crate::kernel::{
-    FIRST_LINE_BYTES_MAX, Kernel, MEMORY_BYTES, PROCESSORS, Runnable, Stop, fail, unsupported,
-};
+use crate::kernel::{FIRST_LINE_BYTES_MAX, Kernel, ProcEntry, Runnable, Stop, fail, unsupported};
 use crate::loader::{Executable, dependencies};
-use crate::memory::STACK_BYTES;
 use crate::root::EntryId;
 use std::borrow::Cow;
 use std::sync::Arc;
 
-/// Each file system's source, mount point and type, and the device that `stat` gives for it.
-const MOUNTS: [(&str, &str, &str, u32); 3] = [
-    ("/dev/sda", "/", "ext4", 1),
-    ("proc", "/proc", "proc", 2),
-    ("tmpfs", super::tmpfs::MOUNT_POINT, "tmpfs", 3),
-];
+/// The links in `/dev`, each with what follows `/proc/self/fd` in its target.
+pub(super) const DEVICE_LINKS: [(&str, &str); 4] =
+    [("fd", ""), ("stdin", "/0"), ("stdout", "/1"), ("stderr", "/2")];
 
 pub(super) enum Synthetic {
     File(ReadOnlyFile),
@@ -41,6 +35,11 @@ impl ReadOnlyFile {
         self.bytes.len() as u64
     }
 
+    /// Whether the dynamic linker has opened it, to load it.
+    pub fn is_code(&self) -> bool {
+        self.executable.is_some()
+    }
+
     pub fn read(&mut self, at: Option<u64>, most: usize, bytes: &mut Vec<u8>) {
         bytes.extend_from_slice(&self.part(at.unwrap_or(self.offset), most));
         self.offset += if at.is_none() { bytes.len() as u64 } else { 0 };
@@ -59,34 +58,32 @@ impl ReadOnlyFile {
 }
 
 impl Kernel {
-    /// The rest of a path that lies in the caller's own directory of `/proc`.
-    pub(super) fn within_own_process<'a>(&self, path: &'a str) -> Option<&'a str> {
-        let inside = path.strip_prefix("/proc/")?;
-        let (name, rest) = inside.split_at(inside.find('/').unwrap_or(inside.len()));
-        let pid = self.processes.get(self.current_process)?.pid;
-        (name == "self" || name.parse() == Ok(pid)).then_some(rest)
-    }
-
     pub(super) fn synthetic(&self, path: &str) -> Option<Synthetic> {
         let file = |bytes, entry| {
             let path = path.into();
             Synthetic::File(ReadOnlyFile { path, offset: 0, entry, bytes, executable: None })
         };
-        let alias = self.within_own_process(path).map(|rest| format!("/proc/self{rest}"));
-        let path = alias.as_deref().unwrap_or(path);
         Some(match path {
             "/dev/null" => Synthetic::Device(Kind::Null),
+            "/dev/full" => Synthetic::Device(Kind::Full),
             "/dev/zero" => Synthetic::Device(Kind::Zero),
             "/dev/random" | "/dev/urandom" => Synthetic::Device(Kind::Random),
             "/dev/choice" => Synthetic::Device(Kind::Choices),
             "/dev/antithesis" | "/tmp/sdk.jsonl" => Synthetic::Device(Kind::Output(Stream::Sdk)),
-            "/dev" | "/proc" | "/proc/self" | "/proc/self/fd" | "/proc/self/task" => {
-                Synthetic::Directory
-            }
+            "/dev" => Synthetic::Directory,
+            _ if path.ends_with(super::paths::REMOVED) => Synthetic::Directory,
             _ => match self.place(path).beneath {
                 Some((_, entry)) if entry.is_directory() => Synthetic::Directory,
                 Some((id, _)) => file(self.image.roots.contents(id).into(), Some(id)),
-                None => file(self.kernel_file(path)?.into_bytes().into(), None),
+                None => match self.proc_entry(if path == "/etc/mtab" {
+                    "/proc/mounts"
+                } else {
+                    path
+                })? {
+                    ProcEntry::File(bytes) => file(bytes.into(), None),
+                    ProcEntry::Directory => Synthetic::Directory,
+                    ProcEntry::Link(_) | ProcEntry::Object(_) => return None,
+                },
             },
         })
     }
@@ -143,56 +140,13 @@ impl Kernel {
 
     pub(super) fn synthetic_entries(&self, directory: &str) -> Vec<String> {
         match directory {
-            "/proc/self/fd" => {
-                self.process().descriptors.iter().map(|(number, _)| number.to_string()).collect()
+            "/" => vec!["dev".into(), "proc".into()],
+            "/dev" => {
+                let names = ["full", "null", "random", "shm", "urandom", "zero"].into_iter();
+                names.chain(DEVICE_LINKS.map(|it| it.0)).map(String::from).collect()
             }
-            _ => Vec::new(),
+            _ => self.proc_names(directory),
         }
-    }
-
-    /// The files of `/proc` and `/sys` that runtimes and servers commonly read.
-    fn kernel_file(&self, path: &str) -> Option<String> {
-        const RESIDENT_PAGES: u64 = 16_384;
-        let (process, kilobytes) = (self.processes.get(self.current_process)?, MEMORY_BYTES >> 10);
-        let threads =
-            || self.threads.iter().filter(|(_, it)| it.process == self.current_process).count();
-        Some(match path {
-            "/proc/self/cmdline" => process.arguments.iter().map(|it| format!("{it}\0")).collect(),
-            "/proc/self/stat" => format!(
-                "{0} (program) R 1 {0} {0} 0 -1 0 0 0 0 0 0 0 0 0 20 0 {1} 0 0 {2} {RESIDENT_PAGES}{3}\n",
-                process.pid,
-                threads(),
-                RESIDENT_PAGES << 13,
-                " 0".repeat(28),
-            ),
-            "/proc/self/statm" => format!("{} {RESIDENT_PAGES} 0 0 0 0 0\n", 2 * RESIDENT_PAGES),
-            "/proc/self/status" => {
-                format!("Name:\tprogram\nPid:\t{}\nVmRSS:\t{} kB\nThreads:\t{}\n", process.pid, RESIDENT_PAGES * 4, threads())
-            }
-            // glibc reads this to find the main thread's stack.
-            "/proc/self/maps" => {
-                let top = process.memory.stack_top();
-                format!("{:x}-{top:x} rw-p 00000000 00:00 0 [stack]\n", top - STACK_BYTES)
-            }
-            "/proc/mounts" | "/proc/self/mounts" | "/etc/mtab" => {
-                MOUNTS.map(|(source, path, kind, _)| format!("{source} {path} {kind} rw,relatime 0 0\n")).concat()
-            }
-            "/proc/self/mountinfo" => MOUNTS
-                .map(|(source, path, kind, device)| format!("{device} 1 0:{device} / {path} rw,relatime - {kind} {source} rw\n"))
-                .concat(),
-            "/proc/meminfo" => format!(
-                "MemTotal: {kilobytes} kB\nMemFree: {0} kB\nMemAvailable: {0} kB\nBuffers: 0 kB\nCached: 0 kB\nSwapTotal: 0 kB\nSwapFree: 0 kB\n",
-                kilobytes / 2
-            ),
-            "/proc/cpuinfo" => (0..PROCESSORS)
-                .map(|n| format!("processor\t: {n}\nphysical id\t: 0\ncore id\t\t: {n}\ncpu cores\t: {PROCESSORS}\n\n"))
-                .collect(),
-            "/proc/sys/kernel/hostname" => format!("{}\n", self.hostname),
-            "/proc/sys/net/core/somaxconn" => "4096\n".into(),
-            "/proc/sys/vm/overcommit_memory" => "1\n".into(),
-            "/sys/devices/system/cpu/online" | "/sys/devices/system/cpu/possible" => format!("0-{}\n", PROCESSORS - 1),
-            _ => return None,
-        })
     }
 
     /// The library behind a descriptor, if it is the dynamic linker that maps it. Any other caller

@@ -1,12 +1,13 @@
 //! TCP sockets, on the simulator's connections.
 
-use super::addresses::{Address, is_private, on_network_of};
+use super::addresses::{Address, Route, on_network_of};
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, fail};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
 use reprise_host::{Keepalive, Party, SocketError, SocketId, Span, address_of};
+use std::cmp::Reverse;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// In nanoseconds.
@@ -20,21 +21,30 @@ pub(super) struct Connection {
     /// Whether `connect` has yet to report how the handshake went.
     is_connecting: bool,
     input_shut: bool,
-    /// Whether a listener took it, and so it holds the listener's port.
-    is_accepted: bool,
+    /// Whether its port is a listener's, or one that `bind` gave it.
+    holds_port: bool,
 }
 
 impl Connection {
-    fn new(socket: SocketId, is_connecting: bool) -> Connection {
-        let is_accepted = !is_connecting;
+    fn new(socket: SocketId, is_connecting: bool, holds_port: bool) -> Connection {
         Connection {
             socket,
             has_reported_error: false,
             is_connecting,
             input_shut: false,
-            is_accepted,
+            holds_port,
         }
     }
+}
+
+/// As `TCP_INFO` numbers them.
+pub(super) enum TcpState {
+    Established = 1,
+    SynSent = 2,
+    FinWait = 5,
+    Closed = 7,
+    CloseWait = 8,
+    Listen = 10,
 }
 
 fn errno(error: SocketError) -> Errno {
@@ -48,18 +58,11 @@ fn errno(error: SocketError) -> Errno {
     }
 }
 
-/// Whether a socket that is bound to one of the node's addresses takes a connection to another.
-fn accepts(bound: IpAddr, destination: IpAddr) -> bool {
-    bound == destination
-        || bound.is_unspecified() && (bound.is_ipv6() || destination.is_ipv4())
-        || destination.is_unspecified() && is_private(bound)
-}
-
 impl Kernel {
-    /// The accepted connections that hold a port, whether they are open or in TIME_WAIT.
+    /// The connections that hold a port, whether they are open or in TIME_WAIT.
     pub(super) fn port_holders(&self) -> impl Iterator<Item = &Socket> {
         let objects = self.io.objects.iter().map(|(_, object)| object);
-        let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.is_accepted));
+        let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.holds_port));
         let waiting = self.io.time_waits.values().filter(|(_, end)| self.clock.monotonic < *end);
         open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|(socket, _)| socket))
     }
@@ -84,49 +87,46 @@ impl Running<'_> {
         }
     }
 
-    fn listeners_on(&self, port: u16) -> Vec<(ObjectId, SocketAddr)> {
-        let listening = self
-            .bound_sockets()
-            .filter(|(id, _)| matches!(self.io.objects[*id].kind, Kind::Listener(_)));
-        listening
-            .filter_map(|(id, it)| Some((id, it.local_ip().filter(|it| it.port() == port)?)))
-            .collect()
+    /// The listeners that are at any of these addresses.
+    fn listeners_at(&self, addresses: &[SocketAddr]) -> Vec<(ObjectId, &Socket)> {
+        let is_there = |(id, socket): &(ObjectId, &Socket)| {
+            matches!(self.io.objects[*id].kind, Kind::Listener(_))
+                && addresses.iter().any(|&it| socket.is_at(it))
+        };
+        self.bound_sockets().filter(is_there).collect()
     }
 
-    /// The simulator's connections have no destination address. That of one from this machine has
-    /// been noted, and one from elsewhere goes to any socket that is not on loopback.
+    /// The simulator's connections have no addresses. Those of one within this machine have been noted.
     fn hand_to_listener(&mut self, port: u16, connection: SocketId) {
         let Some((party, peer_port)) = self.machine().socket_state(connection).peer else { return };
         let is_local = party == Party::Node(self.node);
-        let destination = is_local.then(|| self.io.local_destinations.remove(&peer_port)).flatten();
-        let is_ipv6 = destination.is_some_and(|it| it.is_ipv6());
-        let mut reachable = self.listeners_on(port);
-        reachable.retain(|&(id, it)| {
-            (is_ipv6 || !self.socket_at(id).is_ipv6_only())
-                && destination.map_or(is_local || !is_private(it.ip()), |to| accepts(it.ip(), to))
-        });
+        let route = is_local.then(|| self.io.local_routes.remove(&[peer_port, port])).flatten();
+        let mut reachable = match route {
+            Some([_, to]) => self.listeners_at(&[(to, port).into()]),
+            None => self.listeners_at(&self.public_addresses(port)),
+        };
         // Listeners that share an address through `SO_REUSEPORT` share its connections.
         let first = usize::from(peer_port) % reachable.len().max(1);
         reachable.rotate_left(first);
-        let Some((listener, address)) =
-            reachable.into_iter().min_by_key(|(_, it)| (it.is_ipv6(), !it.ip().is_loopback()))
+        let Some((listener, socket)) =
+            reachable.into_iter().min_by_key(|it| Reverse(it.1.precedence()))
         else {
+            self.machine().reset_socket(connection);
             return self.machine().close_socket(connection);
         };
-        let (own, peer) = match (address.ip(), party) {
-            (ip, _) if is_local => (self.source_for(ip), self.source_for(ip)),
-            (IpAddr::V4(ip), Party::Node(node)) if ip.is_loopback() => {
-                (ip.into(), on_network_of(ip, node).into())
+        let [peer, own] = route.unwrap_or(match (socket.local_ip().map(|it| it.ip()), party) {
+            (Some(IpAddr::V4(ip)), Party::Node(node)) if ip.is_loopback() => {
+                [on_network_of(ip, node).into(), ip.into()]
             }
-            (ip, _) if ip.is_loopback() => (ip, Ipv4Addr::LOCALHOST.into()),
-            _ => (address_of(self.node).into(), party.address().into()),
-        };
+            (Some(ip), _) if ip.is_loopback() => [Ipv4Addr::LOCALHOST.into(), ip],
+            _ => [party.address().into(), address_of(self.node).into()],
+        });
         let socket = Socket {
             local: Some(Address::Ip((own, port).into())),
             peer: Some(Address::Ip((peer, peer_port).into())),
             ..self.socket_at(listener).clone()
         };
-        let id = self.add_socket(Kind::Tcp(Connection::new(connection, false)), socket, 0);
+        let id = self.add_socket(Kind::Tcp(Connection::new(connection, false, true)), socket, 0);
         self.io.connections.insert(connection, id);
         self.apply_tcp_options(id);
         self.queue_for_accept(listener, id);
@@ -140,9 +140,17 @@ impl Running<'_> {
         Ok(())
     }
 
-    pub(super) fn close_unused_listeners(&mut self) {
+    /// Has the simulator's listeners take only what some socket here listens for.
+    pub(super) fn update_listeners(&mut self) {
         for (port, listener) in self.io.listeners.clone() {
-            if self.listeners_on(port).is_empty() {
+            let is_used = self.bound_sockets().any(|(id, it)| {
+                matches!(self.io.objects[id].kind, Kind::Listener(_))
+                    && it.local_ip().is_some_and(|it| it.port() == port)
+            });
+            if is_used {
+                let is_private = self.listeners_at(&self.public_addresses(port)).is_empty();
+                self.machine().set_private(listener, is_private);
+            } else {
                 self.io.listeners.remove(&port);
                 self.machine().close_socket(listener);
             }
@@ -152,25 +160,19 @@ impl Running<'_> {
     pub(super) fn connect_tcp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
         let is_first_try = matches!(self.io.kind(id), Kind::Unconnected);
         if is_first_try {
-            let node = self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
-            // Nothing listens on port zero, so the simulator refuses that.
-            let listeners = self.listeners_on(to.port());
+            let Route { source, to, node } = self.route(id, to)?;
+            let own_port = self.socket_at(id).local_ip().map(|it| it.port()).filter(|&it| it != 0);
             let is_for_none = node == self.node
-                && !listeners.is_empty()
-                && !listeners.iter().any(|&(id, it)| {
-                    accepts(it.ip(), to.ip())
-                        && (to.is_ipv6() || !self.socket_at(id).is_ipv6_only())
-                });
-            let bound = self.socket_at(id).local_ip();
+                && self.io.listeners.contains_key(&to.port())
+                && self.listeners_at(&[to]).is_empty();
+            // Nothing listens on port zero, so the simulator refuses that.
             let port = if is_for_none { 0 } else { to.port() };
-            let socket = self.machine().connect_from(bound.map(|it| it.port()), node, port);
-            let ip = bound.map(|it| it.ip()).filter(|ip| !ip.is_unspecified());
-            let ip = ip.unwrap_or_else(|| self.source_for(to.ip()));
-            let local = (ip, self.machine().socket_state(socket).local_port);
+            let socket = self.machine().connect_from(own_port, node, port);
+            let local = (source, self.machine().socket_state(socket).local_port);
             if node == self.node {
-                self.io.local_destinations.insert(local.1, to.ip());
+                self.io.local_routes.insert([local.1, port], [source, to.ip()]);
             }
-            *self.io.kind(id) = Kind::Tcp(Connection::new(socket, true));
+            *self.io.kind(id) = Kind::Tcp(Connection::new(socket, true, own_port.is_some()));
             (self.socket_at(id).local, self.socket_at(id).peer) =
                 (Some(Address::Ip(local.into())), Some(Address::Ip(to)));
             self.io.connections.insert(socket, id);
@@ -184,29 +186,42 @@ impl Running<'_> {
             };
         }
         self.connection(id).is_connecting = false;
-        match self.take_socket_error(id) {
-            _ if !is_connecting => fail(EISCONN),
-            None => Ok(0),
-            Some(error) => {
-                // The socket can be connected again.
-                let failed = *self.connection(id);
-                self.close_connection(failed);
-                *self.io.kind(id) = Kind::Unconnected;
-                (self.socket_at(id).local, self.socket_at(id).peer) = (None, None);
-                fail(error)
-            }
+        if !is_connecting {
+            return fail(EISCONN);
+        } else if self.machine().socket_state(socket).error.is_none() {
+            return Ok(0);
+        }
+        // The socket can be connected again.
+        let (error, failed) = (self.take_socket_error(id), *self.connection(id));
+        self.close_connection(failed);
+        *self.io.kind(id) = Kind::Unconnected;
+        self.socket_at(id).disconnect();
+        fail(error.unwrap_or(Errno(libc::ECONNABORTED)))
+    }
+
+    pub(super) fn tcp_state(&mut self, id: ObjectId) -> TcpState {
+        let state = match *self.io.kind(id) {
+            Kind::Tcp(Connection { socket, .. }) => self.machine().socket_state(socket),
+            Kind::Listener(_) => return TcpState::Listen,
+            _ => return TcpState::Closed,
+        };
+        match (state.input_ended, state.output_ended) {
+            (true, true) => TcpState::Closed,
+            _ if state.connecting => TcpState::SynSent,
+            (true, false) => TcpState::CloseWait,
+            (false, true) => TcpState::FinWait,
+            (false, false) => TcpState::Established,
         }
     }
 
     pub(super) fn is_connected(&mut self, id: ObjectId) -> bool {
-        let socket = self.connection(id).socket;
-        let state = self.machine().socket_state(socket);
-        !state.connecting && state.error.is_none()
+        !matches!(self.tcp_state(id), TcpState::Closed | TcpState::SynSent)
     }
 
     pub(super) fn take_socket_error(&mut self, id: ObjectId) -> Option<Errno> {
         match self.io.kind(id) {
             Kind::Udp(inbox) => inbox.error.take(),
+            Kind::Channel(channel) => channel.error.take(),
             &mut Kind::Tcp(Connection { socket, has_reported_error: false, .. }) => {
                 let error = self.machine().socket_state(socket).error?;
                 self.connection(id).has_reported_error = true;
@@ -277,13 +292,16 @@ impl Running<'_> {
         output: bool,
     ) -> Result<()> {
         let socket = self.connection(id).socket;
-        if self.machine().socket_state(socket).error.is_some() {
+        if matches!(self.tcp_state(id), TcpState::Closed) {
             return Err(ENOTCONN);
         }
         self.connection(id).input_shut |= input;
         if output {
             self.begin_time_wait(id);
             self.machine().shut_down(socket);
+        }
+        if self.connection(id).input_shut && self.machine().socket_state(socket).output_ended {
+            self.machine().refuse_input(socket);
         }
         self.notify(id);
         Ok(())
@@ -306,7 +324,7 @@ impl Running<'_> {
     /// An object's output is about to end. If that is a connection's first end, and no reset, the
     /// port stays taken.
     pub(super) fn begin_time_wait(&mut self, id: ObjectId) {
-        let Kind::Tcp(Connection { socket, is_accepted: true, .. }) = *self.io.kind(id) else {
+        let Kind::Tcp(Connection { socket, holds_port: true, .. }) = *self.io.kind(id) else {
             return;
         };
         let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
-pub(super) const MOUNT_POINT: &str = "/dev/shm";
+pub(crate) const MOUNT_POINT: &str = "/dev/shm";
 /// The disk's inodes have lower numbers.
 const FIRST_INODE: u64 = 1 << 40;
 
@@ -197,6 +197,10 @@ impl FileTree for Tmpfs {
         self.name(path, inode);
     }
 
+    fn install_link(&self, from: &str, to: &str) {
+        self.link(from, to).expect("the name is free, and its directory exists");
+    }
+
     fn install_contents(&self, inode: u64, bytes: &[u8]) {
         lock(&self.inodes).get(&inode).and_then(Weak::upgrade).inspect(|it| it.store(0, bytes));
     }
@@ -313,6 +317,10 @@ impl FileTree for Mounts {
 
     fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {
         self.at(path).install(path, is_directory, attributes);
+    }
+
+    fn install_link(&self, from: &str, to: &str) {
+        self.at(from).install_link(from, to);
     }
 
     fn install_contents(&self, inode: u64, bytes: &[u8]) {

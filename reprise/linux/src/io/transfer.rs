@@ -221,7 +221,7 @@ impl Running<'_> {
             Kind::ReadOnly(file) => file.read(transfer.offset, most, bytes),
             Kind::Directory(_) => return Err(EISDIR),
             Kind::Null | Kind::Output(_) => {}
-            Kind::Zero => bytes.resize(most, 0),
+            Kind::Zero | Kind::Full => bytes.resize(most, 0),
             // One choice for each read, so that a buffered reader takes none in advance.
             Kind::Choices => bytes.extend(&self.take_choice()?.to_le_bytes()[..most.min(8)]),
             Kind::Random => {
@@ -291,13 +291,14 @@ impl Running<'_> {
             Ok(_) => Ok(bytes.len() as u64),
             Err(EAGAIN) => self.would_block(id, transfer.flags, true),
             Err(_) if done > 0 => Ok(done as u64),
-            Err(error) if matches!(self.io.kind(id), Kind::Udp(_)) => fail(error),
             Err(error) => self.fail_to_write(id, error, transfer.flags),
         }
     }
 
     fn fail_to_write(&mut self, id: ObjectId, error: Errno, flags: i32) -> Answer {
-        if error == EPIPE && flags & MSG_NOSIGNAL == 0 {
+        let is_stream =
+            self.io.objects[id].socket.as_ref().is_none_or(|it| it.style == libc::SOCK_STREAM);
+        if error == EPIPE && is_stream && flags & MSG_NOSIGNAL == 0 {
             let is_tcp = matches!(self.io.kind(id), Kind::Tcp(_));
             self.kernel.raise_broken_pipe(is_tcp);
         }
@@ -322,6 +323,7 @@ impl Running<'_> {
     fn write_object(&mut self, id: ObjectId, bytes: &[u8], transfer: &Transfer) -> Result<usize> {
         match *self.io.kind(id) {
             Kind::Output(stream) => self.print(stream, bytes),
+            Kind::Full => return Err(crate::errno::ENOSPC),
             Kind::Null | Kind::Zero | Kind::Random | Kind::Choices | Kind::ReadOnly(_) => {}
             _ if transfer.offset.is_some() => return Err(ESPIPE),
             Kind::Tcp(_) => return self.write_connection(id, bytes),

@@ -1,13 +1,13 @@
 //! UDP sockets. A datagram between machines is one of the simulator's messages, with the two port
 //! numbers in front, so every fault that affects messages affects it.
 
-use super::addresses::{Address, is_private};
+use super::addresses::{Address, Route};
 use super::multicast::{Interface, is_group, refuse_ipv6_group};
 use super::sockets::Socket;
 use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running};
-use reprise_host::{NodeId, address_of};
+use reprise_host::{NodeId, address_of, node_at};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
 
@@ -15,11 +15,15 @@ const DATAGRAM_BYTES_MAX: usize = 65_507;
 /// A socket drops what arrives while it holds this many datagrams.
 const QUEUED_MAX: usize = 4_096;
 const DEFAULT_TTL: u8 = 64;
+/// No datagram travels with this time to live, so it marks ICMP's answer that a port is closed.
+const REFUSAL: u8 = 0;
 
 /// What a receiver can learn about a datagram.
 #[derive(Clone, Copy)]
 pub(super) struct Envelope {
     pub from: SocketAddr,
+    /// The address that it was sent to, if it came from this machine.
+    pub to: Option<IpAddr>,
     /// The broadcast or multicast address that it was sent to, and where it arrived.
     pub group: Option<(IpAddr, Interface)>,
     pub ttl: u8,
@@ -27,7 +31,7 @@ pub(super) struct Envelope {
 
 impl Envelope {
     pub fn plain(from: SocketAddr) -> Envelope {
-        Envelope { from, group: None, ttl: DEFAULT_TTL }
+        Envelope { from, to: None, group: None, ttl: DEFAULT_TTL }
     }
 
     /// Unless the envelope is plain, the ports come after two zeros, which are no sender's port,
@@ -50,7 +54,7 @@ impl Envelope {
         let (&[a, b, c, d], payload) = rest.split_first_chunk()?;
         let from = (address_of(sender), u16::from_be_bytes([a, b])).into();
         let group = group.filter(|&it| is_group(it)).map(|it| (it, Interface::Ethernet));
-        Some((Envelope { from, group, ttl }, u16::from_be_bytes([c, d]), payload))
+        Some((Envelope { from, to: None, group, ttl }, u16::from_be_bytes([c, d]), payload))
     }
 }
 
@@ -60,7 +64,13 @@ impl Socket {
     }
 
     pub fn takes_datagrams_from(&self, from: SocketAddr) -> bool {
-        self.style == libc::SOCK_DGRAM && self.peer.as_ref().is_none_or(|it| it.ip() == Some(from))
+        // The network does not tell a machine's two addresses apart.
+        let canonical = |it: SocketAddr| match it.ip() {
+            IpAddr::V4(ip) if let Some(node) = node_at(ip) => (address_of(node), it.port()).into(),
+            _ => it,
+        };
+        let is_sender = |peer: &Address| peer.ip().map(canonical) == Some(canonical(from));
+        self.style == libc::SOCK_DGRAM && self.peer.as_ref().is_none_or(is_sender)
     }
 }
 
@@ -106,13 +116,12 @@ impl Kernel {
 
     pub(super) fn connect_udp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
         refuse_ipv6_group(to.ip())?;
-        let source = if is_group(to.ip()) {
-            self.route_to_group(id, to.ip()).map(|it| self.address_on(it))?.into()
-        } else {
-            self.machine_at(to.ip()).ok_or(ENETUNREACH)?;
-            self.source_for(to.ip())
-        };
         let local = self.bind_anywhere(id)?;
+        let (source, to) = if is_group(to.ip()) {
+            (self.route_to_group(id, to.ip()).map(|it| self.address_on(it))?.into(), to)
+        } else {
+            self.route(id, to).map(|it| (it.source, it.to))?
+        };
         if local.ip().is_unspecified() {
             self.socket_at(id).local = Some(Address::Ip((source, local.port()).into()));
         }
@@ -120,32 +129,20 @@ impl Kernel {
         Ok(0)
     }
 
-    pub fn receive_datagram(&mut self, from: NodeId, message: &[u8]) {
-        let Some((envelope, port, payload)) = Envelope::decode(from, message) else { return };
-        if envelope.group.is_some() {
-            self.deliver_to_group(envelope, port, payload);
-        } else {
-            self.deliver_datagram(envelope, port, payload, false);
-        }
+    /// The socket that gets what comes from one address to any of some others.
+    fn receiver(&self, from: SocketAddr, to: &[SocketAddr]) -> Option<ObjectId> {
+        let takers = self.bound_sockets().filter(|(_, socket)| {
+            socket.takes_datagrams_from(from) && to.iter().any(|&it| socket.is_at(it))
+        });
+        takers.min_by_key(|it| std::cmp::Reverse(it.1.precedence())).map(|it| it.0)
     }
 
-    /// Says whether any socket has the port.
-    fn deliver_datagram(
-        &mut self,
-        envelope: Envelope,
-        port: u16,
-        payload: &[u8],
-        is_local: bool,
-    ) -> bool {
-        let receiver = self.bound_sockets().find(|(_, socket)| {
-            socket.takes_datagrams_from(envelope.from)
-                && socket.local_ip().is_some_and(|it| {
-                    it.port() == port && !is_group(it.ip()) && (is_local || !is_private(it.ip()))
-                })
-        });
-        let Some((id, _)) = receiver else { return false };
-        self.queue_datagram(id, envelope, payload);
-        true
+    /// Only a connected socket is told that its datagram found no receiver.
+    fn refuse_datagram_of(&mut self, id: ObjectId) {
+        if self.socket_at(id).peer.is_some() {
+            self.inbox(id).error = Some(ECONNREFUSED);
+            self.notify(id);
+        }
     }
 
     pub(super) fn queue_datagram(&mut self, id: ObjectId, envelope: Envelope, payload: &[u8]) {
@@ -181,6 +178,23 @@ impl Kernel {
 }
 
 impl Running<'_> {
+    pub fn receive_datagram(&mut self, sender: NodeId, message: &[u8]) {
+        let Some((envelope, port, payload)) = Envelope::decode(sender, message) else { return };
+        if envelope.group.is_some() {
+            return self.deliver_to_group(envelope, port, payload);
+        }
+        let own = self.public_addresses(port);
+        match (self.receiver(envelope.from, &own), envelope.ttl) {
+            (Some(id), REFUSAL) => self.refuse_datagram_of(id),
+            (Some(id), _) => self.queue_datagram(id, envelope, payload),
+            (None, REFUSAL) => {}
+            (None, _) => {
+                let refusal = Envelope { ttl: REFUSAL, ..Envelope::plain(own[0]) };
+                self.host.send(sender, &refusal.encode(envelope.from.port(), &[]));
+            }
+        }
+    }
+
     pub(super) fn send_datagram(
         &mut self,
         id: ObjectId,
@@ -191,11 +205,9 @@ impl Running<'_> {
             return self.answer_netlink(id, payload);
         }
         let peer = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        let to = transfer.to.as_ref().and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
-        let node = (!is_group(to.ip()))
-            .then(|| self.machine_at(to.ip()).ok_or(ENETUNREACH))
-            .transpose()?;
         let port = self.bind_anywhere(id)?.port();
+        let to = transfer.to.as_ref().and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
+        let route = (!is_group(to.ip())).then(|| self.route(id, to)).transpose()?;
         self.inbox(id).error.take().map_or(Ok(()), Err)?;
         if self.inbox(id).is_output_shut {
             return Err(EPIPE);
@@ -203,16 +215,18 @@ impl Running<'_> {
         if payload.len() > DATAGRAM_BYTES_MAX {
             return Err(EMSGSIZE);
         }
-        let Some(node) = node else {
+        let Some(Route { source, to, node }) = route else {
             return self.send_to_group(id, to, &transfer.ancillary, payload);
         };
         let ttl = transfer.ancillary.ttl.unwrap_or(self.socket_at(id).time_to_live());
-        let envelope = Envelope { from: (self.source_for(to.ip()), port).into(), group: None, ttl };
+        let from = (source, port).into();
+        let envelope = Envelope { from, to: Some(to.ip()), group: None, ttl };
         if node == self.node {
-            // A resolver with no name server relies on this refusal to fail at once.
-            if !self.deliver_datagram(envelope, to.port(), payload, true) && peer.is_some() {
-                self.inbox(id).error = Some(ECONNREFUSED);
-                self.notify(id);
+            if let Some(receiver) = self.receiver(from, &[to]) {
+                self.queue_datagram(receiver, envelope, payload);
+            } else if let Some(sender) = self.receiver(to, &[from]) {
+                // A resolver with no name server relies on this refusal to fail at once.
+                self.refuse_datagram_of(sender);
             }
         } else if node.index() < self.machine().machines() {
             self.host.send(node, &envelope.encode(to.port(), payload));

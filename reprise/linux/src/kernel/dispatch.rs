@@ -409,7 +409,7 @@ impl Running<'_> {
             getpgid => Ok(self.processes[self.process_named(i)?].group.into()),
             setpgid => self.setpgid(i, j),
             setsid => self.setsid(),
-            getppid => Ok(self.parent_pid()),
+            getppid => Ok(self.parent_pid(self.process()).into()),
             prctl => self.prctl(i, b),
             arch_prctl => self.arch_prctl(a, b),
 
@@ -443,7 +443,7 @@ impl Running<'_> {
             timer_delete => self.timer_delete(i),
             alarm => self.alarm(a as u32),
             getrandom => {
-                let mut bytes = vec![0; b.min(1 << 20) as usize];
+                let mut bytes = vec![0; b.min((32 << 20) - 1) as usize];
                 self.fill_with_random(&mut bytes);
                 self.memory().write_bytes(a, &bytes)?;
                 Ok(bytes.len() as u64)

@@ -54,14 +54,17 @@ impl Running<'_> {
             }
         };
         let pid = self.next_tid;
-        let id = self.processes.insert(GuestProcess {
+        let id = self.kernel.processes.insert(GuestProcess {
             pid,
             parent: spawn.map(|_| MAIN),
             is_orphan: spawn.is_some(),
+            parent_thread: None,
             parent_death_signal: 0,
+            started_at: self.clock.on(libc::CLOCK_BOOTTIME),
+            cpu_time: 0,
             group: pid,
             session: if spawn.is_some() { pid } else { 1 },
-            borrowed_stack: None,
+            loan: None,
             memory,
             descriptors: Slab::default(),
             directory: command.directory.clone(),
@@ -114,6 +117,8 @@ impl Running<'_> {
         // The strings lie in order, since some programs overwrite them with a title.
         let strings = arguments.iter().chain(environment).rev().map(|it| push(&raw_bytes(it)));
         let mut words = strings.collect::<Result<Vec<u64>>>()?;
+        let start_of_last = |count: usize| count.checked_sub(1).map_or(random, |it| words[it]);
+        memory.strings = [words.len(), environment.len(), 0].map(start_of_last);
         words.push(arguments.len() as u64);
         words.reverse();
         words.insert(1 + arguments.len(), 0);
@@ -158,7 +163,7 @@ impl Running<'_> {
         (self.refused, self.missed_hint) = (None, None);
         let (current, id) = (self.current, self.current_process);
         self.write_back_mappings();
-        self.return_borrowed_stack(id);
+        self.return_loan(id);
         let others = self.threads.find_all(|thread| thread.process == id).into_iter();
         others.filter(|&other| other != current).for_each(|other| self.forget_thread(other));
         for descriptor in self.process().descriptors.find_all(|it| it.closes_on_exec) {

@@ -22,6 +22,8 @@ mod observation;
 mod polling;
 mod posix_timers;
 mod priorities;
+mod proc_machine;
+mod proc_tasks;
 mod processes;
 mod programs;
 mod robust_mutexes;
@@ -36,10 +38,12 @@ mod system_info;
 pub(crate) mod tester_calls;
 mod time;
 mod users;
+mod vfork;
 mod ways_out;
 mod workers;
 
 pub(crate) use cpuid::check_processor;
+pub(crate) use proc_machine::{ProcEntry, is_missing_from_proc};
 pub use programs::interpreter_of;
 pub(crate) use programs::{FIRST_LINE_BYTES_MAX, Runnable};
 pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
@@ -113,12 +117,18 @@ pub(crate) struct GuestProcess {
     pub parent: Option<ProcessId>,
     /// Its parent has ended. `parent` is then the main process, which is told nothing of it.
     is_orphan: bool,
-    /// The signal that it is to get when its parent ends, or zero.
+    /// The ordinal of the thread that is its parent.
+    parent_thread: Option<u32>,
+    /// The signal that it is to get when that ends, or zero.
     parent_death_signal: i32,
+    /// By `CLOCK_BOOTTIME`.
+    started_at: u64,
+    /// That of all the threads that it has had.
+    cpu_time: u64,
     group: u32,
     session: u32,
-    /// For a child of `vfork`, the top of its parent's stack as it was: its address and its bytes.
-    borrowed_stack: Option<(u64, Vec<u8>)>,
+    /// For a child of `vfork`, what it has of its parent's memory.
+    loan: Option<vfork::Loan>,
     pub memory: AddressSpace,
     pub descriptors: Slab<Descriptor>,
     pub directory: String,
@@ -159,6 +169,8 @@ pub(crate) struct Thread {
     clear_on_exit: u64,
     signals: signals::ThreadSignals,
     priorities: priorities::Priorities,
+    /// What it has been charged while it was busy, and a little for each reading of this.
+    cpu_time: u64,
     /// How many time slices, and how many yields, it has used since it last waited for something.
     busy_slices: u32,
     yields: u32,
@@ -294,7 +306,7 @@ impl Kernel {
             first_user: command.user,
             processes: Slab::default(),
             threads: Slab::default(),
-            io: Io::new(machine(host)),
+            io: Io::new(machine(host), luck),
             clock: Clock::default(),
             current: 0,
             current_process: MAIN,

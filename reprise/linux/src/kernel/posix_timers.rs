@@ -100,8 +100,9 @@ impl Running<'_> {
                 own.overruns = overruns.min(i32::MAX as u64);
                 let mut info = super::signal_frames::info(signal, libc::SI_TIMER, 0);
                 (info[2], info[3]) = (own.overruns << 32 | id as u64, own.value);
-                self.signal_process(process, signal);
-                self.processes[process].signals.timer_infos.insert(signal, info);
+                // One that is pending already gets the new count of overruns.
+                signals.infos.insert(signal, info);
+                self.signal_process(process, info);
             }
         }
     }

@@ -1,7 +1,9 @@
 //! Threads and processes starting and ending.
 
 use super::futex::ANY_BITS;
+use super::signal_frames::{Info, info, sender};
 use super::signals::{ThreadSignals, signal_name};
+use super::users::Credentials;
 use super::{
     Answer, GuestProcess, Kernel, MAIN, NEVER, ProcessId, Running, Stop, Thread, ThreadId, Timer,
     Wait, fail, unsupported,
@@ -27,10 +29,15 @@ pub(super) struct Refusal {
     pub at: u64,
 }
 
+#[derive(Clone)]
 pub(super) struct Zombie {
-    pid: u32,
-    group: u32,
-    parent: ProcessId,
+    pub pid: u32,
+    pub group: u32,
+    pub session: u32,
+    pub parent: ProcessId,
+    pub name: String,
+    pub credentials: Credentials,
+    pub started_at: u64,
     /// As `wait4` encodes it.
     status: i32,
 }
@@ -41,19 +48,21 @@ pub(super) enum End {
     Killed(i32, Stack),
 }
 
-/// How a child ended, as a `siginfo_t`. `status` is as `wait4` encodes it.
-pub(super) fn child_info(pid: u32, status: i32) -> [u64; 16] {
-    let (code, value) = match status & 0x7f {
-        0 => (libc::CLD_EXITED, status >> 8),
-        signal => (libc::CLD_KILLED, signal),
-    };
-    let mut info = super::signal_frames::info(libc::SIGCHLD, code, pid.into());
-    info[3] = value as u64;
-    info
+impl Zombie {
+    /// How it ended.
+    fn info(&self) -> Info {
+        let (code, value) = match self.status & 0x7f {
+            0 => (libc::CLD_EXITED, self.status >> 8),
+            signal => (libc::CLD_KILLED, signal),
+        };
+        let mut info = info(libc::SIGCHLD, code, sender(self.pid, &self.credentials));
+        info[3] = value as u64;
+        info
+    }
 }
 
 impl GuestProcess {
-    fn living_parent(&self) -> Option<ProcessId> {
+    pub(super) fn living_parent(&self) -> Option<ProcessId> {
         self.parent.filter(|_| !self.is_orphan)
     }
 }
@@ -93,6 +102,7 @@ impl Kernel {
             clear_on_exit: 0,
             signals,
             priorities: Default::default(),
+            cpu_time: 0,
             busy_slices: 0,
             yields: 0,
             slice_of_last_reading: 0,
@@ -113,8 +123,8 @@ impl Kernel {
         Ok(())
     }
 
-    pub(super) fn parent_pid(&self) -> u64 {
-        self.process().living_parent().map_or(1, |parent| self.processes[parent].pid.into())
+    pub(super) fn parent_pid(&self, process: &GuestProcess) -> u32 {
+        process.living_parent().map_or(1, |parent| self.processes[parent].pid)
     }
 
     /// The process with this ID, or for zero the caller.
@@ -155,34 +165,6 @@ impl Kernel {
         self.zombies.iter().any(|zombie| zombie.pid == pid)
     }
 
-    /// A child of `vfork` gets a copy of its parent's memory, not a share of it. But it reports a
-    /// failure to start through its parent's variables, so those of the nearest callers are shared.
-    fn lend_stack_to(&mut self, child: ProcessId) {
-        const SHARED_BYTES: u64 = 4_096;
-        let top = self.thread().registers.rsp;
-        // The heap follows the main stack, and a part of the child's would not fit the parent's.
-        let heap = self.memory().stack_top();
-        let words = (top..top + SHARED_BYTES).step_by(8).take_while(|&at| at < heap || top >= heap);
-        let bytes = words.map_while(|at| self.memory().read::<[u8; 8]>(at).ok()).flatten();
-        self.processes[child].borrowed_stack = Some((top, bytes.collect()));
-    }
-
-    /// Passes what a child has changed there on to its parent, which is about to run again.
-    pub(super) fn return_borrowed_stack(&mut self, child: ProcessId) {
-        let borrowed = self.processes[child].borrowed_stack.take();
-        let Some(((top, old), parent)) = borrowed.zip(self.processes[child].living_parent()) else {
-            return;
-        };
-        let mut new = Vec::new();
-        if self.processes[child].memory.append(top, old.len(), &mut new).is_ok() {
-            for (at, (_, byte)) in (top..).zip(old.iter().zip(new)).filter(|(_, it)| *it.0 != it.1)
-            {
-                // Another thread of the parent may have unmapped it.
-                let _ = self.processes[parent].memory.write(at, byte);
-            }
-        }
-    }
-
     fn copy_process(&mut self, keeps_all_memory: bool) -> std::result::Result<ProcessId, Stop> {
         self.check_mappings(1)?;
         let (memory, parent) = (self.process_mut().memory.fork()?, self.process());
@@ -190,8 +172,11 @@ impl Kernel {
             pid: self.next_tid,
             parent: Some(self.current_process),
             is_orphan: false,
+            parent_thread: Some(self.threads[self.current].ordinal),
             parent_death_signal: 0,
-            borrowed_stack: None,
+            started_at: self.clock.on(libc::CLOCK_BOOTTIME),
+            cpu_time: 0,
+            loan: None,
             memory,
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),
@@ -237,7 +222,8 @@ impl Running<'_> {
         let parent = self.thread();
         let rsp = if stack == 0 { parent.registers.rsp } else { stack };
         let registers = Registers { rax: 0, rsp, ..parent.registers.clone() };
-        let (name, signals) = (parent.name.clone(), parent.signals.inherited());
+        let (name, mut signals) = (parent.name.clone(), parent.signals.inherited());
+        signals.stack = parent.signals.stack.filter(|_| !has(CLONE_VM) || has(CLONE_VFORK));
         let child = self.add_thread(process, registers, name, signals);
         self.threads[child].priorities = self.thread().priorities;
         let tid = self.threads[child].tid;
@@ -254,7 +240,7 @@ impl Running<'_> {
             self.memory().write(parent_tid, tid)?;
         }
         if has(CLONE_VM) && has(CLONE_VFORK) {
-            self.lend_stack_to(process);
+            self.lend_memory_to(process);
         }
         if has(CLONE_VFORK) {
             self.call().answer = Some(Ok(tid.into()));
@@ -265,9 +251,7 @@ impl Running<'_> {
 
     pub(super) fn exit_thread(&mut self, code: u8) -> Answer {
         let process = self.current_process;
-        if self.threads.iter().filter(|(_, it)| it.process == process && it.work.is_none()).count()
-            == 1
-        {
+        if self.threads_of(process).count() == 1 {
             return self.exit_process(code);
         }
         self.abandon_robust_mutexes(self.current);
@@ -275,8 +259,24 @@ impl Running<'_> {
         if futex != 0 && self.memory().write(futex, 0u32).is_ok() {
             self.futex_wake(futex, 1, ANY_BITS);
         }
+        let ordinal = self.thread().ordinal;
         self.forget_thread(self.current);
+        let children = self.processes.find_all(|it| it.parent_thread == Some(ordinal));
+        let heir = self.first_thread_of(process).map(|it| it.ordinal);
+        self.pass_on(children, heir, self.as_sender());
         Err(Stop::NoReturn)
+    }
+
+    /// Gives children another thread for a parent, and signals those that have asked to be told.
+    fn pass_on(&mut self, children: Vec<ProcessId>, heir: Option<u32>, sender: u64) {
+        for id in children {
+            let Some(child) = self.processes.get_mut(id) else { continue };
+            child.parent_thread = heir;
+            if let signal @ 1.. = child.parent_death_signal {
+                child.signals.from_others |= super::signals::bit(signal);
+                self.signal_process(id, info(signal, libc::SI_USER, sender));
+            }
+        }
     }
 
     pub(super) fn exit_process(&mut self, code: u8) -> Answer {
@@ -289,7 +289,8 @@ impl Running<'_> {
         self.refuse_missed_hint(id);
         let Some(parent) = self.processes[id].parent else { return self.end_node(end) };
         self.flush_history_of(id);
-        self.return_borrowed_stack(id);
+        self.return_loan(id);
+        let name = self.first_thread_of(id).map(|it| it.name.clone()).unwrap_or_default();
         let threads = self.threads.find_all(|it| it.process == id);
         threads.iter().for_each(|&it| self.abandon_robust_mutexes(it));
         threads.into_iter().for_each(|it| self.forget_thread(it));
@@ -301,12 +302,7 @@ impl Running<'_> {
         for &orphan in &orphans {
             (self.processes[orphan].parent, self.processes[orphan].is_orphan) = (Some(MAIN), true);
         }
-        for orphan in orphans {
-            if let Some(signal @ 1..) = self.processes.get(orphan).map(|it| it.parent_death_signal)
-            {
-                self.signal_process(orphan, signal);
-            }
-        }
+        self.pass_on(orphans, None, sender(process.pid, &process.credentials));
 
         let status = match end {
             End::Exited(code) => i32::from(code) << 8,
@@ -317,7 +313,7 @@ impl Running<'_> {
                 signal
             }
         };
-        let GuestProcess { pid, group, is_orphan, .. } = process;
+        let GuestProcess { pid, group, session, credentials, started_at, is_orphan, .. } = process;
         self.wake_all(|wait| matches!(wait, Wait::Child | Wait::Lock) || wait == Wait::Vfork(id));
         if let Some(spawn) = self.spawned.remove(&id) {
             self.report_end_of_command(spawn, status);
@@ -325,12 +321,12 @@ impl Running<'_> {
         if is_orphan {
             return;
         }
-        let signals = &mut self.processes[parent].signals;
-        signals.note_end_of_child(child_info(pid, status));
-        if signals.keeps_zombies() {
-            self.zombies.push(Zombie { pid, group, parent, status });
+        let zombie = Zombie { pid, group, session, parent, name, credentials, started_at, status };
+        let info = zombie.info();
+        if self.processes[parent].signals.keeps_zombies() {
+            self.zombies.push(zombie);
         }
-        self.signal_process(parent, libc::SIGCHLD);
+        self.signal_process(parent, info);
     }
 
     /// Ends the run as unsupported, if a recent refusal may explain this failure. Says whether so.
@@ -389,7 +385,7 @@ impl Running<'_> {
     }
 
     /// Finds a child that has ended, among those that `pid` names for `wait4`. `None` means that none has yet.
-    fn reap(&mut self, pid: i32, options: i32) -> std::result::Result<Option<(u32, i32)>, Stop> {
+    fn reap(&mut self, pid: i32, options: i32) -> std::result::Result<Option<Zombie>, Stop> {
         let (parent, own_group) = (self.current_process, self.process().group);
         let is_wanted = |child: u32, group: u32| match pid {
             -1 => true,
@@ -399,11 +395,11 @@ impl Running<'_> {
         if let Some(place) =
             self.zombies.iter().position(|it| it.parent == parent && is_wanted(it.pid, it.group))
         {
-            let Zombie { pid, status, .. } = self.zombies[place];
+            let zombie = self.zombies[place].clone();
             if options & libc::WNOWAIT == 0 {
                 self.zombies.remove(place);
             }
-            return Ok(Some((pid, status)));
+            return Ok(Some(zombie));
         }
         match self
             .processes
@@ -417,7 +413,7 @@ impl Running<'_> {
     }
 
     pub(super) fn wait4(&mut self, pid: i32, status_out: u64, options: i32, usage: u64) -> Answer {
-        let Some((pid, status)) = self.reap(pid, options)? else { return Ok(0) };
+        let Some(Zombie { pid, status, .. }) = self.reap(pid, options)? else { return Ok(0) };
         self.memory().write_if_asked(status_out, status)?;
         self.memory().write_if_asked(usage, [0u64; 18])?;
         Ok(pid.into())
@@ -432,7 +428,7 @@ impl Running<'_> {
             libc::P_PGID => id.wrapping_neg(),
             _ => -1,
         };
-        let info = self.reap(pid, options)?.map_or([0; 16], |(pid, it)| child_info(pid, it));
+        let info = self.reap(pid, options)?.map_or([0; 16], |it| it.info());
         self.memory().write_if_asked(out, info)?;
         Ok(0)
     }

@@ -342,7 +342,7 @@ impl Running<'_> {
 
     fn pay_for_slice(&mut self, cost: u64) {
         self.scheduler.slice = TIME_SLICE;
-        self.clock.cpu_time += cost;
+        self.spend_cpu_time(cost);
         self.deschedule(cost);
     }
 

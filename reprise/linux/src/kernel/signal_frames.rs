@@ -3,6 +3,7 @@
 use super::memory_limits::OVER_CAPACITY;
 use super::processes::End;
 use super::signals::{Action, DEFAULT, UNBLOCKABLE, bit};
+use super::users::{Credentials, Ids};
 use super::{Answer, Kernel, Running, Stop, fail, unsupported};
 use crate::errno::{EINVAL, ENOMEM, EPERM, Result};
 use crate::io::MappingFault;
@@ -22,8 +23,16 @@ const INFO: u64 = 8 + size_of::<Context>() as u64;
 const FRAME_BYTES: u64 = INFO + 128;
 const FLOATS_BYTES: u64 = size_of::<Floats>() as u64;
 
-/// A `siginfo_t`. `detail` is the address of a fault, or the ID of the sender.
-pub(super) fn info(signal: i32, code: i32, detail: u64) -> [u64; 16] {
+/// A `siginfo_t`, which starts with the signal's number.
+pub(super) type Info = [u64; 16];
+
+/// A process's ID and its real user, as an [`Info`] holds them.
+pub(super) fn sender(pid: u32, credentials: &Credentials) -> u64 {
+    u64::from(credentials.ids(Ids::OfUser)[0]) << 32 | u64::from(pid)
+}
+
+/// `detail` is the address of a fault, or the [`sender`].
+pub(super) fn info(signal: i32, code: i32, detail: u64) -> Info {
     let mut info = [0; 16];
     info[..3].copy_from_slice(&[signal as u64, u64::from(code as u32), detail]);
     info
@@ -67,7 +76,7 @@ impl Kernel {
         Ok(0)
     }
 
-    fn enter_handler(&mut self, signal: i32, info: [u64; 16], action: Action) -> Result<()> {
+    fn enter_handler(&mut self, signal: i32, info: Info, action: Action) -> Result<()> {
         let [handler, flags, restorer, blocked] = action;
         let has = |flag: i32| flags & u64::from(flag as u32) != 0;
         let (stack, mut registers) = (self.signal_stack(), self.thread().registers.clone());
@@ -162,18 +171,12 @@ impl Running<'_> {
     /// Acts on the current thread's next signal. Says whether the thread lives on.
     #[cold]
     pub(super) fn deliver_signal(&mut self) -> bool {
-        let (signal, sender) = (self.next_signal(), self.process().pid);
-        let code = if self.thread().signals.pending & bit(signal) != 0 {
-            libc::SI_TKILL
-        } else {
-            libc::SI_USER
-        };
-        self.take_signal(bit(signal));
-        self.process().signals.ignores(signal)
-            || self.act_on(signal, self.process().signals.info(signal, code, sender))
+        let signal = self.next_signal();
+        let info = self.take_signal(bit(signal)).expect("it is pending");
+        self.process().signals.ignores(signal) || self.act_on(signal, info)
     }
 
-    fn act_on(&mut self, signal: i32, info: [u64; 16]) -> bool {
+    fn act_on(&mut self, signal: i32, info: Info) -> bool {
         let action = self.process().signals.actions[signal as usize];
         let is_handled = action[0] != DEFAULT && self.enter_handler(signal, info, action).is_ok();
         if !is_handled {

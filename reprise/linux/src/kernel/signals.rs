@@ -2,6 +2,7 @@
 
 use super::posix_timers::PosixTimer;
 use super::processes::End;
+use super::signal_frames::{Info, info, sender};
 use super::{Answer, Kernel, MAIN, ProcessId, Running, Stop, ThreadId, Wait, fail, unsupported};
 use crate::Stack;
 use crate::errno::{EAGAIN, EINVAL, ESRCH, Result};
@@ -47,18 +48,18 @@ pub(super) struct ProcessSignals {
     pub from_others: Set,
     /// Whether its latest SIGPIPE came from a TCP connection, whose peer may go away at any time.
     has_lost_a_peer: bool,
-    /// The `siginfo_t` of the latest SIGCHLD that a child's end raised.
-    child_info: Option<[u64; 16]>,
     /// Its timers, by their IDs.
     pub timers: Vec<Option<PosixTimer>>,
-    /// The `siginfo_t` of each signal that a timer was the last to raise.
-    pub timer_infos: BTreeMap<i32, [u64; 16]>,
+    /// The details of each pending signal. Those of any other are out of date.
+    pub infos: BTreeMap<i32, Info>,
 }
 
 #[derive(Clone, Default)]
 pub(super) struct ThreadSignals {
     pub mask: Set,
     pub pending: Set,
+    /// As for a process.
+    infos: BTreeMap<i32, Info>,
     /// The mask to return to, while a call such as `ppoll` has replaced it.
     pub saved_mask: Option<Set>,
     /// The start and size of its alternate stack.
@@ -73,9 +74,8 @@ impl Default for ProcessSignals {
             origin: None,
             from_others: 0,
             has_lost_a_peer: false,
-            child_info: None,
             timers: Vec::new(),
-            timer_infos: BTreeMap::new(),
+            infos: BTreeMap::new(),
         }
     }
 }
@@ -105,21 +105,6 @@ impl ProcessSignals {
         handler != IGNORE && flags & libc::SA_NOCLDWAIT as u64 == 0
     }
 
-    /// A SIGCHLD that is pending already keeps its own details.
-    pub fn note_end_of_child(&mut self, info: [u64; 16]) {
-        if self.pending & bit(SIGCHLD) == 0 {
-            self.child_info = Some(info);
-        }
-    }
-
-    /// The `siginfo_t` of a signal that has been taken.
-    pub fn info(&self, signal: i32, code: i32, sender: u32) -> [u64; 16] {
-        let of_child = self.child_info.filter(|_| signal == SIGCHLD);
-        let of_timer = self.timer_infos.get(&signal).copied().filter(|_| code != libc::SI_TKILL);
-        let own = of_timer.or(of_child);
-        own.unwrap_or_else(|| super::signal_frames::info(signal, code, sender.into()))
-    }
-
     pub fn ignores(&self, signal: i32) -> bool {
         match self.actions[signal as usize][0] {
             DEFAULT => IGNORED_BY_DEFAULT & bit(signal) != 0,
@@ -144,11 +129,24 @@ pub(super) fn signal_name(signal: i32) -> &'static str {
     NAMES.split(' ').nth(signal as usize - 1).unwrap_or("a signal")
 }
 
+/// Makes a signal pending. One that is pending already keeps its own details.
+fn raise(pending: &mut Set, infos: &mut BTreeMap<i32, Info>, info: Info) {
+    let signal = info[0] as i32;
+    if *pending & bit(signal) == 0 {
+        infos.insert(signal, info);
+    }
+    *pending |= bit(signal);
+}
+
 impl Kernel {
+    pub(super) fn as_sender(&self) -> u64 {
+        sender(self.process().pid, &self.process().credentials)
+    }
+
     /// Signals the thread that has written to a broken pipe or connection.
     pub fn raise_broken_pipe(&mut self, is_tcp: bool) {
         self.processes[self.current_process].signals.has_lost_a_peer = is_tcp;
-        self.signal_thread(self.current, libc::SIGPIPE);
+        self.signal_thread(self.current, info(libc::SIGPIPE, libc::SI_USER, self.as_sender()));
     }
 
     /// The signals that a thread could take now.
@@ -170,16 +168,17 @@ impl Kernel {
     }
 
     /// Takes the lowest pending signal of a set.
-    pub fn take_signal(&mut self, wanted: Set) -> Option<i32> {
-        let Kernel { threads, processes, current, current_process, .. } = self;
-        let (own, shared) = (
-            &mut threads[*current].signals.pending,
-            &mut processes[*current_process].signals.pending,
-        );
-        let signal =
-            Some((*own | *shared) & wanted).filter(|&set| set != 0)?.trailing_zeros() as i32 + 1;
-        *(if *own & bit(signal) != 0 { own } else { shared }) &= !bit(signal);
-        Some(signal)
+    pub(super) fn take_signal(&mut self, wanted: Set) -> Option<Info> {
+        let own = &mut self.threads[self.current].signals;
+        let shared = &mut self.processes[self.current_process].signals;
+        let set = Some((own.pending | shared.pending) & wanted).filter(|&set| set != 0)?;
+        let signal = set.trailing_zeros() as i32 + 1;
+        let (pending, infos) = match own.pending & bit(signal) {
+            0 => (&mut shared.pending, &mut shared.infos),
+            _ => (&mut own.pending, &mut own.infos),
+        };
+        *pending &= !bit(signal);
+        infos.remove(&signal)
     }
 
     /// Wakes a thread, unless its wait is of a kind that signals do not end.
@@ -192,11 +191,11 @@ impl Kernel {
         can
     }
 
-    pub fn signal_thread(&mut self, id: ThreadId, signal: i32) {
-        let thread = &mut self.threads[id];
+    fn signal_thread(&mut self, id: ThreadId, info: Info) {
+        let (thread, signal) = (&mut self.threads[id], info[0] as i32);
         let is_blocked = thread.signals.mask & bit(signal) != 0;
         if is_blocked || !self.processes[thread.process].signals.ignores(signal) {
-            thread.signals.pending |= bit(signal);
+            raise(&mut thread.signals.pending, &mut thread.signals.infos, info);
             if !is_blocked || thread.wait == Some(Wait::Signal) {
                 self.interrupt(id);
             }
@@ -257,13 +256,15 @@ impl Kernel {
     }
 
     /// Takes the lowest pending signal of a set, as the first words of a `signalfd_siginfo`.
-    pub fn take_signal_record(&mut self, set: u64) -> Option<[u32; 11]> {
-        let (own, pid) = (self.thread().signals.pending, self.process().pid);
-        let signal = self.take_signal(set)?;
-        let code = if own & bit(signal) != 0 { libc::SI_TKILL } else { libc::SI_USER };
-        let [_, code, sender, status, ..] =
-            self.process().signals.info(signal, code, pid).map(|it| it as u32);
-        Some([signal as u32, 0, code, sender, self.user().id, 0, 0, 0, 0, 0, status])
+    pub fn take_signal_record(&mut self, set: u64) -> Option<[u32; 14]> {
+        let info: [u32; 32] = bytemuck::cast(self.take_signal(set)?);
+        let [signal, _, code, _, id, user_or_overruns, low, high, ..] = info;
+        Some(match code as i32 {
+            libc::SI_TIMER => {
+                [signal, 0, code, 0, 0, 0, id, 0, user_or_overruns, 0, 0, low, low, high]
+            }
+            _ => [signal, 0, code, id, user_or_overruns, 0, 0, 0, 0, 0, low, 0, 0, 0],
+        })
     }
 
     pub fn has_pending_signal_in(&self, set: u64) -> bool {
@@ -275,10 +276,12 @@ impl Running<'_> {
     /// The `terminate` fault.
     pub fn terminate(&mut self) {
         self.is_terminated = true;
-        self.signal_process(MAIN, SIGTERM);
+        // As in a container, a sender outside has no ID.
+        self.signal_process(MAIN, info(SIGTERM, libc::SI_USER, 0));
     }
 
-    pub(super) fn signal_process(&mut self, id: ProcessId, signal: i32) {
+    pub(super) fn signal_process(&mut self, id: ProcessId, info: Info) {
+        let signal = info[0] as i32;
         if signal == SIGKILL {
             return self.end_process(id, End::Killed(signal, Stack::default()));
         }
@@ -291,8 +294,8 @@ impl Running<'_> {
         {
             return;
         }
-        self.processes[id].signals.pending |= bit(signal);
-        self.processes[id].signals.timer_infos.remove(&signal);
+        let ProcessSignals { pending, infos, .. } = &mut self.processes[id].signals;
+        raise(pending, infos, info);
         self.wake_all(|wait| wait == Wait::Signal);
         self.notify_signal_descriptors();
         threads.into_iter().find(|&thread| takes_it(self, thread) && self.interrupt(thread));
@@ -326,11 +329,12 @@ impl Running<'_> {
         if targets.is_empty() && !self.is_zombie(pid.unsigned_abs()) {
             return fail(ESRCH);
         }
+        let info = info(signal, libc::SI_USER, self.as_sender());
         for target in targets.into_iter().filter(|_| signal != 0) {
             // An earlier target may have taken this one, or the whole node, with it.
             if let Some(process) = self.processes.get(target).filter(|_| !self.is_halted) {
                 self.prepare_to_send(target, process.signals.pending, signal)?;
-                self.signal_process(target, signal);
+                self.signal_process(target, info);
             }
         }
         if self.threads.get(self.current).is_some() { Ok(0) } else { Err(Stop::NoReturn) }
@@ -349,7 +353,8 @@ impl Running<'_> {
                 }
                 let thread = &self.threads[target];
                 self.prepare_to_send(thread.process, thread.signals.pending, signal)?;
-                self.signal_thread(target, signal);
+                let info = info(signal, libc::SI_TKILL, self.as_sender());
+                self.signal_thread(target, info);
             }
             _ => return fail(EINVAL),
         }
@@ -364,11 +369,10 @@ impl Running<'_> {
     pub(super) fn sigtimedwait(&mut self, set: u64, info: u64, timeout: u64) -> Answer {
         self.set_timeout(timeout, 1)?;
         let set = self.memory().read(set)?;
-        let Some(signal) = self.take_signal(set) else {
+        let Some(details) = self.take_signal(set) else {
             return self.wait_or(Wait::Signal, fail(EAGAIN));
         };
-        let details = self.process().signals.info(signal, libc::SI_USER, 0);
         self.memory().write_if_asked(info, details)?;
-        Ok(signal as u64)
+        Ok(details[0])
     }
 }

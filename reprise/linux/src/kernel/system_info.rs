@@ -10,6 +10,10 @@ use crate::memory::STACK_BYTES;
 /// Runtimes start a worker thread for each processor. Two are enough for races, and cheap.
 pub(crate) const PROCESSORS: u64 = 2;
 pub(crate) const MEMORY_BYTES: u64 = 8 << 30;
+pub(super) const RELEASE: &str = "5.10.0";
+pub(super) const VERSION: &str = "#1 SMP reprise";
+/// The unit of `times` and of `/proc`, in nanoseconds.
+pub(super) const TICK: u64 = 10_000_000;
 pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
     let mut limits = [[u64::MAX; 2]; 16];
     limits[libc::RLIMIT_STACK as usize] = [STACK_BYTES; 2];
@@ -23,7 +27,7 @@ pub(super) const FIRST_LIMITS: [[u64; 2]; 16] = {
 impl Kernel {
     pub(super) fn uname(&mut self, out: u64) -> Answer {
         let mut fields = [[0u8; 65]; 6];
-        let texts = ["Linux", &self.hostname, "5.10.0", "#1 SMP reprise", "x86_64", "(none)"];
+        let texts = ["Linux", &self.hostname, RELEASE, VERSION, "x86_64", "(none)"];
         for (field, text) in fields.iter_mut().zip(texts) {
             let length = text.len().min(64);
             field[..length].copy_from_slice(&text.as_bytes()[..length]);
@@ -75,7 +79,7 @@ impl Kernel {
         } else if passes(libc::RLIMIT_NPROC, &threads) {
             Some("RLIMIT_NPROC")
         } else {
-            let seconds = || self.clock.cpu_time.div_ceil(1_000_000_000);
+            let seconds = || self.process().cpu_time.div_ceil(1_000_000_000);
             passes(libc::RLIMIT_CPU, &seconds).then_some("RLIMIT_CPU")
         }
     }
@@ -83,7 +87,12 @@ impl Kernel {
     pub(super) fn getrusage(&mut self, who: i32, out: u64) -> Answer {
         let mut usage = [0u64; 18];
         if who != libc::RUSAGE_CHILDREN {
-            usage[..2].copy_from_slice(&timeval(self.clock.cpu_time));
+            let spent = if who == libc::RUSAGE_THREAD {
+                self.thread().cpu_time
+            } else {
+                self.process().cpu_time
+            };
+            usage[..2].copy_from_slice(&timeval(spent));
             usage[4] = 64 << 10;
         }
         self.memory().write(out, usage)?;
@@ -91,8 +100,7 @@ impl Kernel {
     }
 
     pub(super) fn times(&mut self, out: u64) -> Answer {
-        const TICK: u64 = 10_000_000;
-        self.memory().write_if_asked(out, [self.clock.cpu_time / TICK, 0, 0, 0])?;
+        self.memory().write_if_asked(out, [self.process().cpu_time / TICK, 0, 0, 0])?;
         Ok(self.clock.monotonic / TICK)
     }
 

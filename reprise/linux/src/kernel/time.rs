@@ -28,8 +28,6 @@ pub(crate) struct Clock {
     wall_offset: u64,
     /// `CLOCK_BOOTTIME` less the monotonic clock.
     suspended: u64,
-    /// What the node's busy threads have been charged, and a little for each reading of this.
-    pub(super) cpu_time: u64,
     /// By the wall clock.
     booted_at: Option<u64>,
     /// When the host's timer is due, if it is set.
@@ -179,6 +177,21 @@ impl Kernel {
         self.call().deadline.unwrap_or(0).saturating_sub(self.clock.reading)
     }
 
+    pub(super) fn spend_cpu_time(&mut self, nanos: u64) {
+        self.thread().cpu_time += nanos;
+        self.process_mut().cpu_time += nanos;
+    }
+
+    /// A negative clock holds the complement of an ID, and a bit that is set if that is a thread's.
+    fn cpu_clock(&self, clock: i32) -> Option<u64> {
+        let id = if clock < 0 { !(clock >> 3) } else { 0 };
+        Some(match (clock == libc::CLOCK_THREAD_CPUTIME_ID || clock & 4 != 0, id) {
+            (true, 0) => self.threads[self.current].cpu_time,
+            (true, _) => self.threads.iter().find(|(_, it)| it.tid == id as u32)?.1.cpu_time,
+            (false, _) => self.processes[self.process_named(id).ok()?].cpu_time,
+        })
+    }
+
     fn read_clock(&mut self, clock: i32) -> Result<u64> {
         use libc::*;
         self.clock.reading += 1;
@@ -191,8 +204,8 @@ impl Kernel {
             }
             CLOCK_BOOTTIME => Ok(self.clock.on(clock)),
             CLOCK_PROCESS_CPUTIME_ID | CLOCK_THREAD_CPUTIME_ID | ..0 => {
-                self.clock.cpu_time += 1_000;
-                Ok(self.clock.cpu_time)
+                self.spend_cpu_time(1_000);
+                self.cpu_clock(clock).ok_or(crate::errno::EINVAL)
             }
             _ => Err(crate::errno::EINVAL),
         }
@@ -308,7 +321,8 @@ impl Running<'_> {
         let now = self.clock.monotonic;
         for process in self.processes.find_all(|it| it.alarm.due.is_some_and(|due| due <= now)) {
             if self.processes.get_mut(process).is_some_and(|it| it.alarm.expirations(now) > 0) {
-                self.signal_process(process, libc::SIGALRM);
+                let info = super::signal_frames::info(libc::SIGALRM, libc::SI_KERNEL, 0);
+                self.signal_process(process, info);
             }
         }
     }

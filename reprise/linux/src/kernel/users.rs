@@ -49,6 +49,10 @@ impl Credentials {
         credentials
     }
 
+    pub fn ids(&self, which: Ids) -> [u32; 3] {
+        self.ids[which as usize]
+    }
+
     /// What `execve` does to them.
     pub fn begin_program(&mut self) {
         self.ids.iter_mut().for_each(|[_, effective, saved]| *saved = *effective);
@@ -84,7 +88,7 @@ impl Kernel {
     }
 
     pub(super) fn ids(&self, which: Ids) -> [u32; 3] {
-        self.process().credentials.ids[which as usize]
+        self.process().credentials.ids(which)
     }
 
     /// As `setresuid`.

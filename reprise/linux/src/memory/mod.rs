@@ -60,6 +60,8 @@ pub(crate) struct AddressSpace {
     seats: Seats,
     /// Whether it has been found to hold much memory.
     pub is_large: bool,
+    /// Where the arguments start, where the environment starts, and where that ends.
+    pub strings: [u64; 3],
     pub modules: Vec<Module>,
     /// The top of the main thread's stack, and the start of the heap.
     stack_top: u64,
@@ -93,6 +95,7 @@ impl AddressSpace {
             id,
             slot,
             is_large: false,
+            strings: [0; 3],
             modules: Vec::new(),
             stack_top,
             heap_end: stack_top,

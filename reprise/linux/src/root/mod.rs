@@ -12,7 +12,8 @@ pub use tree::{Branch, Tree, TreeError};
 /// How many symbolic links one path may lead through, as on Linux.
 pub(crate) const LINKS_MAX: u32 = 40;
 
-/// The number of a file, directory or symbolic link among all the roots of a build.
+/// The number of a file, directory or symbolic link among all the roots of a build. The names of
+/// one file have one number.
 pub type EntryId = u32;
 
 /// What a root records about a file, directory or symbolic link.
@@ -51,6 +52,12 @@ pub trait Roots: Send + Sync {
 
     /// All that is in a directory.
     fn children(&self, directory: EntryId) -> Vec<(String, EntryId)>;
+
+    /// How many names a file has in its root.
+    fn links(&self, id: EntryId) -> u32;
+
+    /// The files anywhere below a directory that have several names, each with its path from there.
+    fn linked_files(&self, directory: EntryId) -> Vec<(String, EntryId)>;
 
     /// Whether the directory from which this one was gathered had that name too.
     fn leaves_out(&self, _directory: EntryId, _name: &str) -> bool {

@@ -14,12 +14,14 @@ pub struct Branch {
     pub contents: &'static [u8],
     /// A directory's entries, by name.
     pub children: BTreeMap<String, Branch>,
+    /// The same for all the names of a file that has several, as a device and an inode are.
+    pub identity: Option<[u64; 2]>,
 }
 
 impl Branch {
     /// One with this `st_mode`, and no time.
     pub fn new(mode: u32, contents: &'static [u8]) -> Branch {
-        Branch { entry: Entry { mode, ..Entry::default() }, contents, children: BTreeMap::new() }
+        Branch { entry: Entry { mode, ..Entry::default() }, contents, ..Branch::default() }
     }
 
     /// An empty directory in which programs may write.

@@ -21,6 +21,8 @@ pub struct Program {
 
 /// Each holds its own name. Beside them, `link` leads to `etc`.
 const INSTALLED: [&str; 5] = ["etc/a", "etc/b", "etc/c", "var/lib/d", "var/log/e"];
+/// The names of one more file.
+const LINKED: [&str; 3] = ["srv/one", "srv/two", "srv/deep/three"];
 const INSTALLED_AT_SECONDS: u64 = 1_600_000_000;
 
 pub struct Run {
@@ -69,6 +71,10 @@ impl Program {
             let mut file = Branch::new(libc::S_IFREG | 0o640, name.as_bytes());
             file.entry.modified = INSTALLED_AT_SECONDS * 1_000_000_000;
             tree.put(&format!("/data/{name}"), file).unwrap();
+        }
+        for name in LINKED {
+            let file = Branch::new(libc::S_IFREG | 0o640, b"linked");
+            tree.put(&format!("/data/{name}"), Branch { identity: Some([1, 1]), ..file }).unwrap();
         }
         tree.put("/data/link", Branch::link(b"etc")).unwrap();
         Program { image: Image::new(tree, &self.files).unwrap(), has_installed_files: true, ..self }
@@ -152,6 +158,11 @@ fn install_for_real(directory: &Path) -> std::io::Result<()> {
             std::time::UNIX_EPOCH + std::time::Duration::from_secs(INSTALLED_AT_SECONDS),
         )?;
     }
+    let [first, others @ ..] = LINKED.map(|name| directory.join(name));
+    std::fs::create_dir_all(directory.join("srv/deep"))?;
+    std::fs::write(&first, "linked")?;
+    std::fs::set_permissions(&first, PermissionsExt::from_mode(0o640))?;
+    others.iter().try_for_each(|it| std::fs::hard_link(&first, it))?;
     std::os::unix::fs::symlink("etc", directory.join("link"))
 }
 

@@ -46,3 +46,9 @@ fn multicast_reaches_only_members_and_its_sender_only_if_it_loops() {
     assert_eq!(heard("no_members", json!([]))[..3], ["1: 000"; 3]);
     assert_eq!(heard("no_loop", json!([]))[..3], ["1: 011", "1: 101", "1: 110"]);
 }
+
+#[test]
+fn a_port_that_is_open_only_on_loopback_refuses_other_machines() {
+    let lines = PROGRAM.simulate_on::<2>("knock", 1, json!([]), false).lines;
+    assert_eq!(lines, ["Connection refused", "open"].repeat(2));
+}

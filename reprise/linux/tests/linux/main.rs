@@ -8,5 +8,7 @@ mod keepalives;
 mod lab;
 mod machines;
 mod memory;
+mod other_processes;
 mod posix_timers;
 mod races;
+mod random_calls;

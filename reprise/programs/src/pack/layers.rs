@@ -61,14 +61,17 @@ pub fn apply(archive: &'static [u8], tree: &mut Tree) -> Result<(), Problem> {
             }
         }
     }
-    for (member, path) in members {
+    for ((member, path), number) in members.into_iter().zip(0..) {
         let branch = match member {
             Member::Plain(branch) => branch,
             Member::HardLink(target) => {
                 let directory = directory_of(&target);
                 let place = tree.resolve(directory)? + &target[directory.len()..];
-                let file = tree.get(&place).filter(|it| !it.entry.is_directory()).cloned();
-                file.ok_or(format!("{path} is a hard link to {target}, which is no file"))?
+                let file = tree.get_mut(&place).filter(|it| !it.entry.is_directory());
+                let file =
+                    file.ok_or(format!("{path} is a hard link to {target}, which is no file"))?;
+                file.identity.get_or_insert([archive.as_ptr().addr() as u64, number]);
+                file.clone()
             }
             Member::Special => continue,
         };

@@ -94,6 +94,9 @@ fn copy_unless_special(path: &Path, how: Copying) -> Result<Option<Branch>, Pack
         entry = Entry { mode: entry.mode & libc::S_IFMT | permissions, modified, is_read_only };
     }
     let mut branch = Branch { entry, contents: contents(path, entry)?, ..Branch::default() };
+    if how == Copying::Exactly && !found.is_dir() && found.nlink() > 1 {
+        branch.identity = Some([found.dev(), found.ino()]);
+    }
     if entry.is_directory() {
         for child in fs::read_dir(path).map_err(unreadable(path))? {
             let child = child.map_err(unreadable(path))?;

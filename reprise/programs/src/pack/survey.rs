@@ -119,6 +119,14 @@ impl Roots for Survey {
         })
     }
 
+    fn links(&self, id: EntryId) -> u32 {
+        if id < FIRST_FOUND { self.table.links(id) } else { 1 }
+    }
+
+    fn linked_files(&self, directory: EntryId) -> Vec<(String, EntryId)> {
+        if directory < FIRST_FOUND { self.table.linked_files(directory) } else { Vec::new() }
+    }
+
     fn child(&self, directory: EntryId, name: &str) -> Option<EntryId> {
         let packed = (directory < FIRST_FOUND).then(|| self.table.child(directory, name));
         packed.flatten().or_else(|| {

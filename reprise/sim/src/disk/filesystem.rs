@@ -132,14 +132,19 @@ impl FileSystem {
         names.prune();
         let entries = names.entries();
         let numbers: BTreeMap<Ino, Ino> = entries.iter().map(|&(_, ino)| ino).zip(0..).collect();
+        let mut copied = BTreeMap::new();
         for (name, ino) in entries {
             let name = match split_entry(&name) {
                 Some((directory, leaf)) => entry_name(numbers[&directory], leaf),
                 None => name.to_string(),
             };
-            // A hard link becomes a copy of its file.
+            let first = *copied.entry(self.follow_link(ino)).or_insert(numbers[&ino]);
             let mut inode = match self.kind(ino) {
                 InodeKind::Directory => Inode::of_kind(InodeKind::Directory),
+                _ if first != numbers[&ino] => {
+                    copy.inode(first).links += 1;
+                    Inode::of_kind(InodeKind::LinkTo(first))
+                }
                 InodeKind::File | InodeKind::LinkTo(_) => {
                     let file = self.inode(self.follow_link(ino));
                     file.reverted_to(file.unwind().0)

@@ -180,6 +180,12 @@ impl FileSystem {
         self.sync_names_where(|change| change.ino == ino);
     }
 
+    pub(super) fn install_link(&mut self, from: &str, to: &str) {
+        let ino = self.inodes.len();
+        self.link(from, to).expect("the name is free, and its directory exists");
+        self.sync_names_where(|change| change.ino == ino);
+    }
+
     pub(super) fn install_contents(&mut self, number: u64, bytes: &[u8]) {
         let mut image = Image::default();
         image.write(0, bytes);

@@ -79,6 +79,10 @@ impl FileTree for TreeMount {
         self.0.inspect().view().install(path, is_directory, attributes);
     }
 
+    fn install_link(&self, from: &str, to: &str) {
+        self.0.inspect().view().install_link(from, to);
+    }
+
     fn install_contents(&self, inode: u64, bytes: &[u8]) {
         self.0.inspect().view().install_contents(inode, bytes);
     }

@@ -100,6 +100,10 @@ impl Machine for Context<'_, '_> {
         self.world.listen(self.node, port)
     }
 
+    fn set_private(&mut self, listener: SocketId, is_private: bool) {
+        self.world.set_private(listener, is_private);
+    }
+
     fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError> {
         if !self.step() {
             return Err(SocketError::WouldBlock);
@@ -150,6 +154,10 @@ impl Machine for Context<'_, '_> {
         if self.socket_call(b'h', socket, "stop sending on") {
             self.world.shut_down(socket);
         }
+    }
+
+    fn refuse_input(&mut self, socket: SocketId) {
+        self.world.refuse_input(socket);
     }
 
     fn close_socket(&mut self, socket: SocketId) {

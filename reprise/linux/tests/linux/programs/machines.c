@@ -1,5 +1,6 @@
 // What one process on real Linux cannot show: a machine's restarts, its clock, and its neighbours.
 #include <arpa/inet.h>
+#include <errno.h>
 #include <fcntl.h>
 #include <stdio.h>
 #include <string.h>
@@ -52,10 +53,23 @@ static void announce(const char *ip, int joins, int loops) {
     }
 }
 
+// The first machine has one port on loopback and the next on its network. The second tries both.
+static void knock(void) {
+    struct sockaddr_in address = {AF_INET, 0, {inet_addr("10.0.0.1")}};
+    int is_first = !bind(socket(AF_INET, SOCK_DGRAM, 0), (void *)&address, sizeof address);
+    for (int turn = 0; turn < 4; turn++) {
+        int fd = socket(AF_INET, turn / 2 ? SOCK_DGRAM : SOCK_STREAM, 0);
+        address = (struct sockaddr_in){AF_INET, htons(7000 + turn % 2), {inet_addr(is_first && turn % 2 == 0 ? "127.0.0.1" : "10.0.0.1")}};
+        if (is_first) bind(fd, (void *)&address, sizeof address), listen(fd, 1);
+        else puts(sleep(1) || connect(fd, (void *)&address, sizeof address) || (write(fd, "", 1), sleep(1), write(fd, "", 1) < 0) ? strerror(errno) : "open");
+    }
+}
+
 int main(int count, char **arguments) {
     const char *name = arguments[1];
     if (!strcmp(name, "lives")) count_lives();
     else if (!strcmp(name, "hint")) printf("%d\n", mmap((void *)(2L << 40), 1 << 30, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) == (void *)(2L << 40));
+    else if (!strcmp(name, "knock")) knock();
     else if (!strcmp(name, "clock")) measure_clock();
     else if (!strcmp(name, "no_members")) announce("239.1.2.3", 0, 1);
     else if (!strcmp(name, "no_loop")) announce("239.1.2.3", 1, 0);

@@ -15,6 +15,10 @@ impl World<'_> {
         Ok(id)
     }
 
+    pub fn set_private(&mut self, listener: SocketId, is_private: bool) {
+        self.socket(listener).is_private = is_private;
+    }
+
     pub fn accept_socket(&mut self, listener: SocketId) -> Result<SocketId, SocketError> {
         self.socket(listener).waiting.pop_front().ok_or(SocketError::WouldBlock)
     }
@@ -114,6 +118,10 @@ impl World<'_> {
             }
             self.emit(id, Payload::End, 0);
         }
+    }
+
+    pub fn refuse_input(&mut self, id: SocketId) {
+        self.socket(id).refuses_input = true;
     }
 
     pub fn close_socket(&mut self, id: SocketId) {

@@ -194,6 +194,8 @@ impl World<'_> {
     fn answer_connect(&mut self, id: SocketId, node: NodeId, port: u16) -> Delivery {
         let Socket { owner, port: from_port, .. } = *self.socket(id);
         let listener = self.tcp.listeners.get(&(node, port)).copied();
+        let listener =
+            listener.filter(|&it| owner == Party::Node(node) || !self.socket(it).is_private);
         let is_running = self.machines.get(node.index()).is_some_and(|it| it.is_serving());
         let style = match port {
             PEER_PORT if is_running => Style::Events { opened: false, reading: true },
@@ -219,6 +221,13 @@ impl World<'_> {
             Payload::Reset if socket.error.is_some() => return Delivery::Nothing,
             Payload::Reset => {
                 let error = match *socket {
+                    // The connection is over, and it ended well.
+                    Socket {
+                        style: Style::Polled,
+                        input_ended: true,
+                        is_end_acknowledged: true,
+                        ..
+                    } => return Delivery::Nothing,
                     Socket { connecting: true, .. } => SocketError::Refused,
                     // The peer had closed, and this answers what was sent to it since.
                     Socket {
@@ -238,6 +247,10 @@ impl World<'_> {
             Payload::Bytes(_) if socket.closed => {
                 self.abort(id);
                 return Delivery::Nothing;
+            }
+            Payload::Bytes(_) if socket.refuses_input => {
+                self.abort(id);
+                Flow::Close
             }
             Payload::Connect | Payload::Keepalive => return Delivery::Nothing,
             Payload::Accept => {
@@ -261,6 +274,9 @@ impl World<'_> {
             }
             Payload::End => {
                 socket.input_ended = true;
+                if let Some(peer) = socket.peer {
+                    self.socket(peer).is_end_acknowledged = true;
+                }
                 Flow::Close
             }
         };

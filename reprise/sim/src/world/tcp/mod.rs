@@ -71,10 +71,13 @@ struct Socket {
     closed: bool,
     error: Option<SocketError>,
 
+    /// Whether it is a listener that only its own machine can reach.
+    is_private: bool,
     /// For a listener, the connections that wait to be accepted.
     waiting: VecDeque<SocketId>,
     input: VecDeque<u8>,
     input_ended: bool,
+    refuses_input: bool,
     /// Bytes that have been read since the peer was last told that there is room.
     consumed: usize,
 
@@ -87,6 +90,7 @@ struct Socket {
     /// Its output ends after `unsent`.
     is_finishing: bool,
     output_ended: bool,
+    is_end_acknowledged: bool,
     in_flight: VecDeque<Segment>,
     /// When the first segment is next tried. Any other entry in the event queue is out of date.
     next_attempt: u64,
@@ -162,15 +166,18 @@ impl World<'_> {
             is_accepted: false,
             closed: false,
             error: None,
+            is_private: false,
             waiting: VecDeque::new(),
             input: VecDeque::new(),
             input_ended: false,
+            refuses_input: false,
             consumed: 0,
             window: self.sim_settings.tcp_buffer_bytes,
             unsent: VecDeque::new(),
             watched: None,
             is_finishing: false,
             output_ended: false,
+            is_end_acknowledged: false,
             in_flight: VecDeque::new(),
             next_attempt: 0,
             timeout: DATA_TIMEOUT,
