@@ -27,6 +27,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md)
+- [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
 - [Running Antithesis's tests unchanged](antithesis-tests.md)

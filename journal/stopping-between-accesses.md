@@ -25,6 +25,7 @@ An instruction that cannot be copied (x87, AVX) sends the thread back to its own
 ## Where to stop
 - **Sites are shared if a value passed through them:** one thread stored a word and another loaded it. Counting every conflict would add each site that fills memory from `malloc`.
   That still leaves several hundred in SQLite. One stall in four comes up to 16 accesses later, for a use of an object that only its destroyer will share.
+  This rule missed threads that each store before they load, so those sites now count too, or get a smaller share outside static data: see [linux-2](bugs/linux-2-races-never-tried.md).
 - **Sites are drawn, not accesses.** A chance for each access spends all stalls in the hottest loop. Every 65 ms a few sites are drawn, by a hash of the fault, the period and the site.
   The nth visit in an event stops with a chance of 1 in n + 1.
 - **The search names sites.** A fault that learns as it goes misses a race that happens once in a process's life. So `thread_races` keeps the sites of earlier runs, and prefers

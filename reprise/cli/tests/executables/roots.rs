@@ -128,6 +128,21 @@ fn a_command_that_only_an_operator_runs_finds_its_files_too() {
 }
 
 #[test]
+fn hard_links_in_a_root_are_one_file() {
+    let workdir = with_base();
+    shell(
+        &workdir,
+        "echo old >base/one; ln base/one base/etc/two; cp -p base/one base/copy; tar -cf layer -C base .",
+    );
+    make_images(&workdir, &["layer"], json!({}));
+    let script =
+        "echo new >/one; read a </etc/two; read b </copy; test $a$b = newold && exec store .";
+    for source in ["root = 'base'", "image = 'oci.tar'"] {
+        build(&workdir, &format!("[[node]]\n{source}\nprogram = 'sh'\nargs = ['-c', '{script}']"));
+    }
+}
+
+#[test]
 fn a_folder_is_a_root_in_which_a_server_keeps_only_what_it_syncs() {
     let workdir = with_base();
     let node = "[[node]]\nroot = 'base'\nprogram = 'sh'\nargs = ['-c', 'cd /var/lib/store && exec store .']\n";

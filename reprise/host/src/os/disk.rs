@@ -200,6 +200,14 @@ mod tests {
     use super::*;
 
     #[test]
+    fn resizing_a_file_takes_room_for_it() {
+        use std::os::unix::fs::MetadataExt;
+        let folder = tempfile::tempdir().unwrap();
+        Directory::lock(folder.path()).unwrap().create("log").unwrap().resize(1 << 20).unwrap();
+        assert!(folder.path().join("log").metadata().unwrap().blocks() * 512 >= 1 << 20);
+    }
+
+    #[test]
     fn a_directory_that_was_moved_away_leaves_its_replacement_alone() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().join("data");

@@ -183,6 +183,18 @@ fn a_sync_of_one_page_saves_all_of_that_page_and_changes_no_read() {
 }
 
 #[test]
+fn a_durable_copy_keeps_hard_links() {
+    let (mount, tree) = disk(true);
+    let file = tree.create("/b/x").unwrap();
+    tree.link("/b/x", "/a/y").unwrap();
+    file.sync().unwrap();
+    let copy = Mount::new(Drive::holding(mount.drive().files.durable_copy())).tree();
+    copy.open("/a/y").unwrap().write(0, b"new").unwrap();
+    assert_eq!(copy.peek_contents("/b/x"), b"new");
+    assert_eq!(copy.stat("/b/x").unwrap().links, 2);
+}
+
+#[test]
 fn on_a_full_disk_a_write_says_how_much_it_stored() {
     let (mount, tree) = disk(true);
     let file = tree.create("/a/x").unwrap();
