@@ -113,6 +113,17 @@ pub struct SocketState {
     pub peer: Option<(Party, u16)>,
 }
 
+/// How an idle end of a connection checks that its peer is still there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Keepalive {
+    /// It sends a probe once it has heard nothing for this long.
+    pub idle: Span,
+    /// How long it waits for the answer to each.
+    pub interval: Span,
+    /// The connection times out when so many in a row have had none.
+    pub probes: u32,
+}
+
 /// A simulated machine. No socket call blocks: whenever a socket's state changes, the node is told
 /// through [`Node::socket_ready`](crate::Node::socket_ready). Its sockets close when it dies.
 pub trait Machine: crate::Scheduling {
@@ -164,6 +175,9 @@ pub trait Machine: crate::Scheduling {
     /// Listens on a port, or on a free one if `port` is zero.
     fn listen(&mut self, port: u16) -> Result<SocketId, SocketError>;
 
+    /// Has a listener refuse all but its own machine, or no longer.
+    fn set_private(&mut self, listener: SocketId, is_private: bool);
+
     /// Takes the oldest connection that waits at a listener.
     fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError>;
 
@@ -190,15 +204,17 @@ pub trait Machine: crate::Scheduling {
     /// Ends this side's output, after all that it has sent. Input goes on.
     fn shut_down(&mut self, socket: SocketId);
 
+    /// Has any further input reset the connection, as if the socket were closed.
+    fn refuse_input(&mut self, socket: SocketId);
+
     /// Gives a socket up. If it has input unread, the peer sees a reset.
     fn close_socket(&mut self, socket: SocketId);
 
     /// Resets a connection, after what has been sent. The socket must still be closed.
     fn reset_socket(&mut self, socket: SocketId);
 
-    /// Without this, an end that never sends never learns that its peer has lost power. With it,
-    /// the end checks once it has heard nothing for `idle`.
-    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>);
+    /// Without this, an end that never sends never learns that its peer has lost power or is cut off.
+    fn set_keepalive(&mut self, socket: SocketId, keepalive: Option<Keepalive>);
 
     /// Changes how long sent data may go undelivered before the connection times out.
     fn set_timeout(&mut self, socket: SocketId, timeout: Span);
@@ -246,6 +262,8 @@ pub struct Metadata {
     pub is_directory: bool,
     /// A file's length in bytes.
     pub size: u64,
+    /// How many bytes it takes on the disk.
+    pub room: u64,
     /// How many names it has.
     pub links: u32,
     /// What an operating system has recorded about it.
@@ -291,6 +309,9 @@ pub trait FileTree: Send + Sync {
 
     /// In the same way, gives its first contents to a file that has never been written.
     fn install_contents(&self, inode: u64, bytes: &[u8]);
+
+    /// In the same way, gives a file one more name.
+    fn install_link(&self, from: &str, to: &str);
 
     /// Opens an existing file or directory.
     fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError>;

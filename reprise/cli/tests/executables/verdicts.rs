@@ -345,6 +345,20 @@ fn a_run_that_fills_the_simulators_own_heap_blames_no_program() {
 }
 
 #[test]
+fn stores_to_a_file_in_memory_do_not_pile_up_in_the_simulators_heap() {
+    let source = "#include <sys/mman.h>
+        int main(void) {
+            int file = memfd_create(\"code\", 0), size = 1 << 16;
+            char *code = (ftruncate(file, size), mmap(0, size, PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+            for (int turn = 0; turn < 20000; turn++) memset(code, turn, size), getppid();
+            pause();
+        }";
+    let workdir = system(&machine("node", &[]), NO_FAULTS);
+    compile_source(&workdir, source, &["-w", "-o", "verdicts"]);
+    run(&workdir, 0, "build");
+}
+
+#[test]
 fn a_seed_keeps_its_trace_with_no_limit_on_the_stack() {
     let workdir =
         system(&(machine("node", &["server"]) + &machine("client", &["patient_client"])), "");

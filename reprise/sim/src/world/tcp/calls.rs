@@ -15,6 +15,10 @@ impl World<'_> {
         Ok(id)
     }
 
+    pub fn set_private(&mut self, listener: SocketId, is_private: bool) {
+        self.socket(listener).is_private = is_private;
+    }
+
     pub fn accept_socket(&mut self, listener: SocketId) -> Result<SocketId, SocketError> {
         self.socket(listener).waiting.pop_front().ok_or(SocketError::WouldBlock)
     }
@@ -116,6 +120,10 @@ impl World<'_> {
         }
     }
 
+    pub fn refuse_input(&mut self, id: SocketId) {
+        self.socket(id).refuses_input = true;
+    }
+
     pub fn close_socket(&mut self, id: SocketId) {
         let socket = self.socket(id);
         socket.closed = true;
@@ -146,14 +154,6 @@ impl World<'_> {
             socket.error.get_or_insert(SocketError::Reset);
             socket.unsent.clear();
             self.emit(id, Payload::Reset, 0);
-        }
-    }
-
-    pub fn set_keepalive(&mut self, id: SocketId, idle: Option<u64>) {
-        let socket = self.socket(id);
-        socket.keepalive = idle;
-        if socket.peer.is_some_and(|peer| self.socket(peer).error.is_some()) {
-            self.probe_later(id);
         }
     }
 
