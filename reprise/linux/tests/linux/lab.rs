@@ -137,6 +137,8 @@ impl Program {
             let (mut lines, mut reports) = (Vec::new(), Vec::new());
             for report in REPORTS.take() {
                 match report {
+                    // It wrote this to a file, and did not print it.
+                    Report::Line { stream: reprise_linux::Stream::File, .. } => {}
                     Report::Line { text, .. } => lines.push(text),
                     other => reports.push(other),
                 }
