@@ -4,6 +4,7 @@ mod cache;
 mod compile;
 mod cpuid;
 mod daemons;
+mod diverted;
 mod enclosing;
 mod error;
 mod freshness;
