@@ -57,6 +57,18 @@ impl Process {
         Running::handle(&mut self.0, host, |running| running.start(command, Some(spawn)));
     }
 
+    /// As [`Node::terminate`], with any signal in place of SIGTERM.
+    pub fn ask_to_stop(&mut self, signal: i32, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.terminate(signal));
+    }
+
+    /// Whether it has been asked to stop, and has no client for which it may be waiting.
+    pub fn is_slow_to_stop(&mut self, host: &mut dyn Host) -> bool {
+        let mut is_slow = false;
+        Running::handle(&mut self.0, host, |running| is_slow = running.is_slow_to_stop());
+        is_slow
+    }
+
     /// Kills the commands with this tag, and all that they have started.
     pub fn kill(&mut self, tag: u32, host: &mut dyn Host) {
         Running::handle(&mut self.0, host, |running| running.kill_spawned(tag));
@@ -65,6 +77,11 @@ impl Process {
     /// What its threads are doing, in a few `name: value` lines.
     pub fn describe(&self) -> String {
         self.0.describe()
+    }
+
+    /// What it has written of an SDK's record that it has not ended.
+    pub fn unfinished_record(&self) -> String {
+        self.0.unfinished_record()
     }
 
     /// What each thread waits for, in the order of [`Process::stacks`].
@@ -93,6 +110,6 @@ impl Node for Process {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
-        Running::handle(&mut self.0, host, |running| running.terminate());
+        self.ask_to_stop(libc::SIGTERM, host);
     }
 }
