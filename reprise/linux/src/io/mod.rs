@@ -144,6 +144,8 @@ pub(crate) struct Io {
     sync_failures: BTreeMap<u64, Rc<syncs::FailureCounts>>,
     /// The latest path that led through a name which the root leaves out, until that is reported.
     pub left_out: std::cell::Cell<Option<String>>,
+    /// The root's files that have several names, once one of them has been adopted.
+    linked_files: std::cell::OnceCell<Vec<(String, crate::EntryId)>>,
     /// Reused for the bytes of each transfer.
     scratch: Vec<u8>,
 }
@@ -158,6 +160,7 @@ impl Io {
             volatile,
             arrivals: Vec::new(),
             left_out: None.into(),
+            linked_files: Default::default(),
             may_have_objects_in_flight: false,
             objects: Slab::default(),
             connections: BTreeMap::new(),

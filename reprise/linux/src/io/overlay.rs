@@ -94,18 +94,22 @@ impl Kernel {
         }
     }
 
-    fn adopt_linked_files(&self, directory: EntryId, path: &str) {
-        for (rest, _) in self.image.roots.linked_files(directory) {
+    fn adopt_linked_files_below(&self, path: &str) {
+        let roots = &self.image.roots;
+        let directory =
+            path.split('/').skip(1).try_fold(self.root, |at, name| roots.child(at, name));
+        for (rest, _) in directory.map(|it| roots.linked_files(it)).unwrap_or_default() {
             self.adopt(&format!("{path}{rest}"));
         }
     }
 
     fn adopt_other_names(&self, file: EntryId, adopted: &str) {
         let is_free = |it: Place| it.disk.is_none() && it.beneath.is_some_and(|(id, _)| id == file);
-        for (path, id) in self.image.roots.linked_files(self.root) {
-            if id == file && is_free(self.place(&path)) {
-                self.adopt(split(&path).0);
-                self.io.tree.install_link(adopted, &path);
+        let all = self.io.linked_files.get_or_init(|| self.image.roots.linked_files(self.root));
+        for (path, id) in all {
+            if *id == file && is_free(self.place(path)) {
+                self.adopt(split(path).0);
+                self.io.tree.install_link(adopted, path);
             }
         }
     }
@@ -118,8 +122,6 @@ impl Kernel {
         }
         let inode = self.adopt(path).expect("the root has it").inode;
         if entry.is_directory() {
-            // It can be moved from now on without another look at the root.
-            self.adopt_linked_files(id, path);
             let directory = self.place(path);
             for (name, _) in self.image.roots.children(id) {
                 self.tie_to_root(&self.place_in(&directory, &name));
@@ -171,12 +173,10 @@ impl Kernel {
     /// Readies the disk for a call that takes a name from whatever has it.
     pub(super) fn prepare_to_move(&mut self, path: &str) -> Result<()> {
         let (directory, name) = split(path);
-        if let Some((id, entry)) = self.place(path).beneath {
-            if entry.is_read_only {
-                return Err(EROFS);
-            }
-            self.adopt_linked_files(id, path);
+        if self.place(path).beneath.is_some_and(|(_, it)| it.is_read_only) {
+            return Err(EROFS);
         }
+        self.adopt_linked_files_below(path);
         self.adopt(directory);
         match self.place(directory).beneath.and_then(|(id, _)| self.image.roots.child(id, name)) {
             Some(_) => self.take_contents(directory),

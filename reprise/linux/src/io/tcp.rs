@@ -23,6 +23,7 @@ pub(super) struct Connection {
     input_shut: bool,
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
+    is_accepted: bool,
 }
 
 impl Connection {
@@ -33,6 +34,7 @@ impl Connection {
             is_connecting,
             input_shut: false,
             holds_port,
+            is_accepted: !is_connecting,
         }
     }
 }
@@ -324,12 +326,16 @@ impl Running<'_> {
     /// An object's output is about to end. If that is a connection's first end, and no reset, the
     /// port stays taken.
     pub(super) fn begin_time_wait(&mut self, id: ObjectId) {
-        let Kind::Tcp(Connection { socket, holds_port: true, .. }) = *self.io.kind(id) else {
+        let Kind::Tcp(Connection { socket, holds_port: true, is_accepted, .. }) = *self.io.kind(id)
+        else {
             return;
         };
         let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);
         let socket = self.socket_at(id).clone();
-        if !(state.input_ended || state.error.is_some() || state.unread > 0)
+        // A client that lets `bind` choose would soon use up the few automatic ports.
+        let is_named = is_accepted || socket.bound.is_some_and(|it| it.port() != 0);
+        if is_named
+            && !(state.input_ended || state.error.is_some() || state.unread > 0)
             && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close())
         {
             self.io.time_waits.insert(local.port(), (socket, end));

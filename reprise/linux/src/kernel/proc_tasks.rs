@@ -151,6 +151,7 @@ impl Kernel {
         let (number, rest) = numbered(path)?;
         let outer = self.task(number)?;
         match rest.strip_prefix("/task").and_then(numbered) {
+            Some((_, "/task")) => None,
             Some((tid, rest)) => Some((self.task(tid).filter(|it| it.pid == outer.pid)?, rest)),
             None => Some((outer, rest)),
         }

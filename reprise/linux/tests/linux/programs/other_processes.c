@@ -120,7 +120,8 @@ static void *start_child(void *ready) {
 static void parent_thread(void) {
     pthread_t thread;
     int ready[2], status;
-    pipe(ready), pthread_create(&thread, NULL, start_child, ready), wait(&status), SHOW(status);
+    pipe(ready), pthread_create(&thread, NULL, start_child, ready), pthread_join(thread, NULL);
+    SHOW(wait(&status) > 0), SHOW(status);
 }
 
 static void *show_signal_stack(void *unused) {
