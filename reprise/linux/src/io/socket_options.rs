@@ -49,6 +49,8 @@ fn number(level: i32, name: i32) -> Option<Number> {
         | (IPPROTO_IPV6, IPV6_V6ONLY) => Switch,
         option if control_messages::OPTIONS.contains(&option) => Switch,
         (IPPROTO_TCP, TCP_KEEPIDLE) => Amount(7_200),
+        (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
+        (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
         (IPPROTO_TCP, TCP_USER_TIMEOUT) => Amount(0),
 
         // These change only when packets are sent, and the network may delay any.
@@ -56,8 +58,6 @@ fn number(level: i32, name: i32) -> Option<Number> {
         (IPPROTO_TCP, TCP_NODELAY | TCP_CORK | TCP_QUICKACK | TCP_FASTOPEN_CONNECT) => Switch,
         (IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS) => Switch,
         (SOL_SOCKET, SO_MAX_PACING_RATE) => Amount(-1),
-        (IPPROTO_TCP, TCP_KEEPINTVL) => Amount(75),
-        (IPPROTO_TCP, TCP_KEEPCNT) => Amount(9),
         (IPPROTO_TCP, TCP_SYNCNT) => Amount(6),
         (IPPROTO_TCP, TCP_LINGER2) => Amount(60),
         (IPPROTO_TCP, TCP_MAXSEG) => Amount(536),
@@ -82,6 +82,16 @@ fn number(level: i32, name: i32) -> Option<Number> {
         (SOL_SOCKET, SO_DEBUG | SO_INCOMING_NAPI_ID) => Fixed(0),
         _ => return None,
     })
+}
+
+impl Socket {
+    /// The value of an option that is a number, whether or not it has been set.
+    pub fn number(&self, level: i32, name: i32) -> i32 {
+        match (self.options.get(&(level, name)), number(level, name)) {
+            (Some(&value), _) | (None, Some(Number::Amount(value) | Number::Fixed(value))) => value,
+            (None, _) => 0,
+        }
+    }
 }
 
 /// Whether a socket has this level of options.
@@ -211,9 +221,7 @@ impl Running<'_> {
                 let micros = socket.timeouts[usize::from(name == SO_SNDTIMEO)] / 1_000;
                 bytemuck::bytes_of(&[micros / 1_000_000, micros % 1_000_000]).to_vec()
             }
-            (SOL_SOCKET, SO_PEERCRED) => {
-                bytemuck::bytes_of(&[self.process().pid, 1000, 1000]).to_vec()
-            }
+            (SOL_SOCKET, SO_PEERCRED) => bytemuck::bytes_of(&socket.credentials).to_vec(),
             (SOL_SOCKET, SO_LINGER) => {
                 [int(socket.linger.is_some().into()), int(socket.linger.unwrap_or(0))].concat()
             }
@@ -222,15 +230,10 @@ impl Running<'_> {
                 let algorithm = ALGORITHMS[socket.option(level, name) as usize];
                 format!("{algorithm:\0<ALGORITHM_BYTES$}").into()
             }
-            // The state is ESTABLISHED, and every counter is zero.
-            (IPPROTO_TCP, TCP_INFO) => [&[1][..], &[0; 231]].concat(),
-            _ => match number(level, name) {
-                Some(Number::Switch) => int(socket.option(level, name)),
-                Some(Number::Amount(first) | Number::Fixed(first)) => {
-                    int(*socket.options.get(&(level, name)).unwrap_or(&first))
-                }
-                None => return unknown(level, name),
-            },
+            // Every counter is zero.
+            (IPPROTO_TCP, TCP_INFO) => [&[self.tcp_state(id) as u8][..], &[0; 231]].concat(),
+            _ if number(level, name).is_some() => int(socket.number(level, name)),
+            _ => return unknown(level, name),
         };
         bytes.truncate(self.memory().read::<u32>(length)? as usize);
         self.write_sized(out, length, &bytes)?;

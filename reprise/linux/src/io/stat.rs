@@ -40,6 +40,8 @@ pub(super) struct Status {
     inode: u64,
     pub mode: u32,
     size: u64,
+    /// How many bytes it takes on the disk.
+    room: u64,
     modified: u64,
     links: u64,
     keeper: Keeper,
@@ -56,6 +58,7 @@ impl Status {
             inode: xxh3_64(name.as_bytes()) >> 16,
             mode,
             size,
+            room: 0,
             modified: 0,
             links: 1,
             keeper: Keeper::Nobody,
@@ -64,7 +67,7 @@ impl Status {
 }
 
 impl Kernel {
-    pub(super) fn record_creation(&mut self, metadata: Option<Metadata>, mode: u32) {
+    pub(super) fn record_creation(&mut self, path: &str, metadata: Option<Metadata>, mode: u32) {
         let new = Attributes {
             mode: Some(mode & !self.process().umask),
             modified: Some(self.clock.wall()),
@@ -72,6 +75,14 @@ impl Kernel {
         };
         if let Some(metadata) = metadata {
             self.io.tree.change_attributes(metadata.inode, &|it| *it = new);
+        }
+        self.touch_parent(path);
+    }
+
+    /// Notes that a name has been made or removed.
+    pub(super) fn touch_parent(&mut self, path: &str) {
+        if let Some(parent) = path.rsplit_once('/').and_then(|(it, _)| self.io.tree.peek(it)) {
+            self.touch(parent.inode);
         }
     }
 
@@ -91,6 +102,7 @@ impl Kernel {
             keeper: Keeper::Inode(metadata.inode),
             mode: if mode & S_IFMT == 0 { kind | mode } else { mode },
             size: if metadata.is_directory { BLOCK_BYTES } else { metadata.size },
+            room: if metadata.is_directory { BLOCK_BYTES } else { metadata.room },
             modified: attributes.modified.unwrap_or(self.clock.wall_at_boot()),
             links: metadata.links.into(),
         }
@@ -105,11 +117,12 @@ impl Kernel {
         let adopted = self.io.tree.peek(path).filter(|it| it.attributes.origin == Some(id));
         let keeper = match adopted {
             _ if entry.is_read_only => Keeper::Nobody,
-            Some(adopted) => return Status { size, ..self.status_on_disk(adopted) },
+            Some(adopted) => return Status { size, room: size, ..self.status_on_disk(adopted) },
             None => Keeper::Root(path.into()),
         };
         let (inode, mode, modified) = (number_in_root(id), entry.mode, entry.modified);
-        Status { device: 1, inode, mode, size, modified, links: 1, keeper }
+        let links = self.image.roots.links(id).into();
+        Status { device: 1, inode, mode, size, room: size, modified, links, keeper }
     }
 
     pub(super) fn status_of_read_only(&self, file: &ReadOnlyFile) -> Status {
@@ -125,8 +138,8 @@ impl Kernel {
             && let (None, Some(target)) = (place.disk, self.link_at(&place))
         {
             return Ok(Status::synthetic(path, libc::S_IFLNK | 0o777, target.len() as u64));
-        } else if let Some(descriptor) = self.descriptor_at(path) {
-            return self.status_of_object(self.object_of(descriptor)?);
+        } else if let Some(id) = self.object_at(path) {
+            return self.status_of_object(id);
         }
         Ok(match self.synthetic(path) {
             Some(Synthetic::File(file)) => self.status_of_read_only(&file),
@@ -164,11 +177,19 @@ impl Kernel {
             _ if object.socket.is_some() => other(S_IFSOCK | 0o777),
             Kind::Channel(_) => other(S_IFIFO | 0o600),
             // Standard output is like a terminal, so that C programs flush each line of it.
-            Kind::Output(_) | Kind::Null | Kind::Zero | Kind::Random | Kind::Choices => {
-                other(S_IFCHR | 0o666)
-            }
+            Kind::Output(_)
+            | Kind::Null
+            | Kind::Zero
+            | Kind::Full
+            | Kind::Random
+            | Kind::Choices => other(S_IFCHR | 0o666),
             _ => other(0o600),
         })
+    }
+
+    /// A number that all of a file's objects share, whichever device has it.
+    pub(super) fn inode_of(&self, id: ObjectId) -> u64 {
+        self.status_of_object(id).map_or(!(id as u64), |it| it.device << 56 | it.inode)
     }
 
     /// A null or empty path means the descriptor itself, if `AT_EMPTY_PATH` is among the flags.
@@ -207,12 +228,12 @@ impl Kernel {
     pub fn stat(&mut self, directory: i32, pointer: u64, out: u64, flags: i32) -> Answer {
         // glibc takes a character device with this number for a pseudo-terminal.
         const TERMINAL: u64 = 136 << 8;
-        let Status { device, inode, mode, size, modified, links, .. } =
+        let Status { device, inode, mode, size, room, modified, links, .. } =
             self.status(directory, pointer, flags)?;
         let special = if mode & S_IFMT == S_IFCHR { TERMINAL } else { 0 };
         let [user, group] = self.owners();
         let (owner_and_mode, blocks) =
-            (user << 32 | u64::from(mode), size.next_multiple_of(BLOCK_BYTES) / 512);
+            (user << 32 | u64::from(mode), room.next_multiple_of(BLOCK_BYTES) / 512);
         self.memory().write(
             out,
             [device, inode, links, owner_and_mode, group, special, size, BLOCK_BYTES, blocks],
@@ -223,9 +244,9 @@ impl Kernel {
 
     pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
         const ALL_FIELDS: u64 = 0xfff;
-        let Status { device, inode, mode, size, modified, links, .. } =
+        let Status { device, inode, mode, size, room, modified, links, .. } =
             self.status(directory, pointer, flags)?;
-        let (mut record, blocks) = ([0u64; 32], size.next_multiple_of(BLOCK_BYTES) / 512);
+        let (mut record, blocks) = ([0u64; 32], room.next_multiple_of(BLOCK_BYTES) / 512);
         let [user, group] = self.owners();
         let start = [
             BLOCK_BYTES << 32 | ALL_FIELDS,

@@ -101,12 +101,12 @@ impl FileSystem {
         }
     }
 
-    /// The total length of the files that are named or open.
+    /// The room that is taken by the files that are named or open.
     pub(super) fn bytes_used(&self) -> usize {
         let live = |&ino: &Ino| {
             let inode = self.inodes[ino].as_ref()?;
             (inode.handles + inode.links > 0 || self.names.name(ino).is_some())
-                .then(|| inode.cache().len())
+                .then(|| inode.space.bytes())
         };
         self.in_use.iter().filter_map(live).sum()
     }
@@ -132,16 +132,23 @@ impl FileSystem {
         names.prune();
         let entries = names.entries();
         let numbers: BTreeMap<Ino, Ino> = entries.iter().map(|&(_, ino)| ino).zip(0..).collect();
+        let mut copied = BTreeMap::new();
         for (name, ino) in entries {
             let name = match split_entry(&name) {
                 Some((directory, leaf)) => entry_name(numbers[&directory], leaf),
                 None => name.to_string(),
             };
-            // A hard link becomes a copy of its file.
+            let first = *copied.entry(self.follow_link(ino)).or_insert(numbers[&ino]);
             let mut inode = match self.kind(ino) {
                 InodeKind::Directory => Inode::of_kind(InodeKind::Directory),
-                InodeKind::File => Inode::holding(self.inode(ino).unwind().0),
-                InodeKind::LinkTo(file) => Inode::holding(self.inode(file).unwind().0),
+                _ if first != numbers[&ino] => {
+                    copy.inode(first).links += 1;
+                    Inode::of_kind(InodeKind::LinkTo(first))
+                }
+                InodeKind::File | InodeKind::LinkTo(_) => {
+                    let file = self.inode(self.follow_link(ino));
+                    file.reverted_to(file.unwind().0)
+                }
             };
             inode.attributes = self.inode(self.follow_link(ino)).attributes;
             copy.add(&name, inode);
