@@ -11,9 +11,10 @@ Planted bugs passed. In one gate of `lease-wait-by-applied-chain`, the last roun
 Each failure is confirmed by further runs, and those were charged to the budget. Over a quarter of the short runs failed for the base's bugs.
 Reading showed two ways for a bug that was met to pass, too. Runs that the edit left alone were evidence for it, and a fragile plan gave way to one with more faults, which could fail for an old bug.
 
-## Fix
+## Fix, in part
 
 Confirming is outside a gate's budget. Runs that are the same on both builds count for nothing, and no plan with more faults stands in. A search can still miss a bug, as any hunt can, and `--seconds` still includes the confirming.
+Before the change to the budget, a gate of `snapshot-rename-unsynced` made 555 short runs and did not meet it. It was not run again.
 
 ## Test
 

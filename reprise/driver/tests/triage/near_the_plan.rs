@@ -81,6 +81,14 @@ fn an_edit_that_lets_a_shorter_outage_reach_an_old_bug_is_never_blamed() {
     }
 }
 
+/// Its runs are those of an edit that brings a twin.
+#[test]
+#[should_panic(expected = "it is held up")]
+fn known_issue_an_edit_that_lets_a_shorter_outage_reach_an_old_bug_passes() {
+    let [base, head] = [2_000, 1_000].map(|edge| outages(0, edge..u64::MAX));
+    assert_eq!(origin([&base, &head], &crash_for(1_000), 0), Inherited, "it is held up");
+}
+
 #[test]
 fn a_rare_new_bug_is_not_cleared_by_the_runs_that_its_edit_leaves_alone() {
     let base = ruled(0, |_, draw| draw < 800);
