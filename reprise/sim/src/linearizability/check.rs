@@ -5,6 +5,7 @@ use crate::linearizability::merge::merge;
 use crate::linearizability::order::{self, DeadEnd, took_effect};
 use crate::linearizability::partition::{Part, parts};
 use crate::linearizability::precedence::find_cycle;
+use crate::linearizability::projection::refute_projections;
 use crate::linearizability::refute::refute;
 use crate::linearizability::repair::{OrderedPart, repair};
 use crate::linearizability::search::{Searched, search};
@@ -23,11 +24,12 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
     }
     let (mut unordered, mut ordered) = (parts(history), Vec::new());
     let (mut repair_budget, proof_budget) = (budget / 2, budget.saturating_mul(4));
+    let projection_budget = budget;
     loop {
         match order_each(history, std::mem::take(&mut unordered), &mut budget) {
             Ok(more) => ordered.extend(more),
             Err(doubt @ Verdict::Undecided(_)) => {
-                return find_cycle(history, proof_budget).map_or(doubt, Verdict::Violated);
+                return find_cycle(history, proof_budget).or_else(|| refute_projections(history, projection_budget)).map_or(doubt, Verdict::Violated);
             }
             Err(verdict) => return verdict,
         }
@@ -87,7 +89,7 @@ pub fn hinted_output<M: Model>(history: &History<M>, id: OpId) -> M::Output {
 
 /// Finds an order for one part, whose hinted order failed, or proves that there is none. `None` if
 /// the budget runs out.
-fn decide<M: Model>(
+pub(crate) fn decide<M: Model>(
     history: &History<M>,
     part: &Part,
     hinted: &DeadEnd,

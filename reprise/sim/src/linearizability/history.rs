@@ -188,6 +188,14 @@ impl<M: Model> History<M> {
         History { returns: returned.copied().collect(), ..branch }
     }
 
+    /// A finished history of other operations, whose calls and returns are among this one's.
+    pub(crate) fn with_ops<N: Model>(&self, model: N, ops: Vec<Op<N>>) -> History<N> {
+        let other = History { ops, now: self.now, ..History::new(model) };
+        let mut returns = Vec::from_iter(other.ids().filter(|&id| other.op(id).returned != NEVER));
+        returns.sort_by_key(|&id| other.op(id).returned);
+        History { returns, ..other }
+    }
+
     fn settle(&mut self, id: OpId, outcome: Outcome<M::Output>) {
         let op = &mut self.ops[id.0 as usize];
         assert!(matches!(op.outcome, Outcome::Unknown), "an operation ends only once");

@@ -14,6 +14,7 @@
 //! 7. `repair`: if they form a cycle, look for another order of one part. Failing that, the parts
 //!    on the cycle are joined, and checked again as one.
 //! 8. `precedence`: if a search gives up, look for a cycle in what must precede what.
+//! 9. `projection`: failing that, take steps 3 to 5 for each key, or each few keys, alone.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
@@ -27,6 +28,7 @@ mod model;
 mod order;
 mod partition;
 mod precedence;
+mod projection;
 mod refute;
 mod repair;
 mod search;
@@ -39,4 +41,6 @@ pub use history::{History, InBranch, OpId, Outcome};
 pub use model::{Access, Key, Leaves, Model};
 #[doc(hidden)]
 pub use precedence::find_cycle;
+#[doc(hidden)]
+pub use projection::refute_projections;
 pub use verdict::{Contradiction, Symptom, Verdict};

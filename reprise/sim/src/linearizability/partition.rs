@@ -53,12 +53,12 @@ pub(crate) fn parts<M: Model>(history: &History<M>) -> Vec<Part> {
 
 /// Union-find.
 #[derive(Default)]
-struct KeySets {
+pub(crate) struct KeySets {
     parents: Vec<Key>,
 }
 
 impl KeySets {
-    fn root(&mut self, mut key: Key) -> Key {
+    pub fn root(&mut self, mut key: Key) -> Key {
         self.parents.extend(self.parents.len() as Key..=key);
         while self.parents[key as usize] != key {
             let grandparent = self.parents[self.parents[key as usize] as usize];
@@ -68,7 +68,7 @@ impl KeySets {
         key
     }
 
-    fn join(&mut self, a: Key, b: Key) {
+    pub fn join(&mut self, a: Key, b: Key) {
         let (a, b) = (self.root(a), self.root(b));
         self.parents[a.max(b) as usize] = a.min(b);
     }

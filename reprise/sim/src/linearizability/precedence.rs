@@ -23,7 +23,7 @@ struct Uses {
     writers: Vec<usize>,
 }
 
-/// The last step of [`check`](super::check) alone. It gives up after about `budget` steps.
+/// That step of [`check`](super::check) alone. It gives up after about `budget` steps.
 pub fn find_cycle<M: Model>(history: &History<M>, mut budget: u64) -> Option<Contradiction> {
     let keys = uses(history);
     let mut graph = Graph::new(history, &keys);

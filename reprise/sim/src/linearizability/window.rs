@@ -25,7 +25,8 @@ pub(crate) fn fails_near<M: Model>(
     for (_, &anchor) in (1u32..).zip(anchors).filter(|(nth, _)| nth.is_power_of_two()) {
         let closes = history.op(culprit).returned;
         let inside = |&&id: &&OpId| {
-            id != anchor && !history.precedes(id, anchor) && history.op(id).called < closes
+            let settled_by = history.op(id).before.unwrap_or(id);
+            settled_by != anchor && !history.precedes(settled_by, anchor) && history.op(id).called < closes
         };
         let items = part.ops.iter().filter(inside).map(|&id| Item {
             id,
