@@ -1,6 +1,7 @@
 //! A model's state, with an undo log for backtracking.
 
 use crate::linearizability::Key;
+use std::collections::BTreeMap;
 
 /// A value for every key.
 #[derive(Clone, Debug)]
@@ -40,6 +41,29 @@ impl<V: Clone> Cells<V> {
         for (key, old) in self.replaced.drain(mark..).rev() {
             self.values[key as usize] = old;
         }
+    }
+
+    /// Whether `step` would succeed, and leave the same state, had nothing been set since `since`.
+    /// The cells are left as they were.
+    pub(crate) fn is_same_without(&mut self, since: usize, step: impl Fn(&mut Self) -> bool) -> bool
+    where
+        V: PartialEq,
+    {
+        let now = self.mark();
+        let changes = |cells: &mut Self| {
+            let changes = step(cells).then(|| {
+                let changed = cells.changed_since(since).filter(|(key, old)| old != cells.get(*key));
+                BTreeMap::from_iter(changed.map(|&(key, _)| (key, cells.get(key).clone())))
+            });
+            cells.rewind(now);
+            changes
+        };
+        let Some(with) = changes(self) else { return false };
+        for at in (since..now).rev() {
+            let (key, old) = self.replaced[at].clone();
+            self.set(key, old);
+        }
+        changes(self) == Some(with)
     }
 
     /// Gives up the ability to rewind to any earlier mark.

@@ -8,7 +8,7 @@ use crate::linearizability::precedence::find_cycle;
 use crate::linearizability::projection::refute_projections;
 use crate::linearizability::refute::refute;
 use crate::linearizability::repair::{OrderedPart, repair};
-use crate::linearizability::search::{Searched, search};
+use crate::linearizability::search::{Optionals, Searched, search};
 use crate::linearizability::window::fails_near;
 use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdict};
 
@@ -16,27 +16,38 @@ use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdi
 pub const DEFAULT_BUDGET: u64 = 6_000_000;
 
 /// Checks a history, searching for at most about `budget` steps if the hints do not prove it good.
-pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
+pub fn check<M: Model>(history: &History<M>, budget: u64) -> Verdict {
     let all: Vec<OpId> = history.ids().collect();
     if order::replay(history, &order::hinted(history, &all, &history.returns, took_effect)).is_ok()
     {
         return Verdict::Linearizable;
     }
+    let doubt = match check_parts(history, Optionals::Hinted, budget) {
+        doubt @ Verdict::Undecided(_) => doubt,
+        decided => return decided,
+    };
+    if let Some(proof) = find_cycle(history, budget.saturating_mul(4)).or_else(|| refute_projections(history, budget / 2)) {
+        return Verdict::Violated(proof);
+    }
+    match check_parts(history, Optionals::Last, budget) {
+        Verdict::Undecided(_) => doubt,
+        decided => decided,
+    }
+}
+
+/// Steps 2 to 7 of [`check`] alone.
+pub fn check_parts<M: Model>(history: &History<M>, optionals: Optionals, mut budget: u64) -> Verdict {
     let (mut unordered, mut ordered) = (parts(history), Vec::new());
-    let (mut repair_budget, proof_budget) = (budget / 2, budget.saturating_mul(4));
-    let projection_budget = budget;
+    let mut repair_budget = budget / 2;
     loop {
-        match order_each(history, std::mem::take(&mut unordered), &mut budget) {
+        match order_each(history, std::mem::take(&mut unordered), optionals, &mut budget) {
             Ok(more) => ordered.extend(more),
-            Err(doubt @ Verdict::Undecided(_)) => {
-                return find_cycle(history, proof_budget).or_else(|| refute_projections(history, projection_budget)).map_or(doubt, Verdict::Violated);
-            }
             Err(verdict) => return verdict,
         }
         let Err(cycle) = merge(history, ordered.iter().map(|it| &it.order[..])) else {
             return Verdict::Linearizable;
         };
-        repair_budget = repair_budget.saturating_sub(all.len() as u64);
+        repair_budget = repair_budget.saturating_sub(history.ids().count() as u64);
         if !repair(history, &mut ordered, &cycle, &mut repair_budget) {
             let tangled = ordered.extract_if(.., |it| cycle.iter().any(|&id| it.has(id)));
             unordered.push(Part::join(history, tangled.map(|it| it.part)));
@@ -48,6 +59,7 @@ pub fn check<M: Model>(history: &History<M>, mut budget: u64) -> Verdict {
 fn order_each<M: Model>(
     history: &History<M>,
     parts: Vec<Part>,
+    optionals: Optionals,
     budget: &mut u64,
 ) -> Result<Vec<OrderedPart>, Verdict> {
     let (mut ordered, mut suspects) = (Vec::new(), Vec::new());
@@ -65,7 +77,7 @@ fn order_each<M: Model>(
         // One hard part must not starve the others, any of which may hold a proof.
         let mut share = *budget / 2;
         *budget -= share;
-        match decide(history, &part, &dead_end, &mut share) {
+        match decide(history, &part, &dead_end, optionals, &mut share) {
             Some(Ok(order)) => ordered.push(OrderedPart::new(part, order)),
             Some(Err(proof)) => return Err(Verdict::Violated(proof)),
             None => _ = undecided.get_or_insert((part, dead_end)),
@@ -93,6 +105,7 @@ pub(crate) fn decide<M: Model>(
     history: &History<M>,
     part: &Part,
     hinted: &DeadEnd,
+    optionals: Optionals,
     budget: &mut u64,
 ) -> Option<Result<Vec<OpId>, Contradiction>> {
     let violated = |found| Some(Err(blame_refusal(history, part, found)));
@@ -108,13 +121,13 @@ pub(crate) fn decide<M: Model>(
 
     let mut share = *budget / 4;
     *budget -= share;
-    let proved = fails_near(history, part, hinted.culprit, &mut share);
+    let proved = fails_near(history, part, hinted.culprit, optionals, &mut share);
     *budget += share;
     if proved {
         return explain(hinted);
     }
 
-    match search(history, part.items(history), &[], history.fresh_cells(), budget) {
+    match search(history, part.items(history), &[], history.fresh_cells(), optionals, budget) {
         Searched::Found(order) => Some(Ok(order)),
         Searched::Exhausted(furthest) if furthest.culprit == hinted.culprit => explain(hinted),
         Searched::Exhausted(furthest) => explain(&furthest),

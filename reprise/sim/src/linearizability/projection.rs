@@ -10,6 +10,7 @@ use crate::linearizability::check::decide;
 use crate::linearizability::history::Op;
 use crate::linearizability::order::{self, took_effect};
 use crate::linearizability::partition::{KeySets, Part};
+use crate::linearizability::search::Optionals;
 use crate::linearizability::{
     Access, Cells, Contradiction, History, Key, Leaves, Model, OpId, Outcome,
 };
@@ -33,7 +34,7 @@ pub fn refute_projections<M: Model>(
     suspects.iter().enumerate().find_map(|(done, (projected, part, dead_end))| {
         let mut share = budget / (suspects.len() - done) as u64;
         budget -= share;
-        let decided = decide(projected, part, dead_end, &mut share);
+        let decided = decide(projected, part, dead_end, Optionals::Last, &mut share);
         budget += share;
         let Contradiction { symptom, culprit, operations } = decided?.err()?;
         let original = |id| projected.input(id).of;

@@ -4,7 +4,7 @@
 //! failure proves nothing.
 
 use crate::linearizability::partition::Part;
-use crate::linearizability::search::{Searched, search};
+use crate::linearizability::search::{Optionals, Searched, search};
 use crate::linearizability::{History, Model, OpId};
 
 /// A search for another order gives up after this many steps, and so many more for each operation.
@@ -51,7 +51,7 @@ pub(crate) fn repair<M: Model>(
         *budget -= share;
         pinned.push((later, earlier));
         let searched =
-            search(history, part.items(history), pinned, history.fresh_cells(), &mut share);
+            search(history, part.items(history), pinned, history.fresh_cells(), Optionals::Hinted, &mut share);
         *budget += share;
         if let Searched::Found(other) = searched {
             *order = other;

@@ -16,6 +16,16 @@ pub(crate) struct Item {
     pub required: bool,
 }
 
+/// When a search tries an optional write. Either way it is exhaustive.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Optionals {
+    /// Where its hint puts it. This is quickest if the hints are nearly right.
+    Hinted,
+    /// Once nothing else has worked, and never just to be overwritten. A state is then first reached
+    /// with few of them, which saves visiting it again for each subset of those that nobody saw.
+    Last,
+}
+
 pub(crate) enum Searched {
     Found(Vec<OpId>),
     /// There is no order. This one came furthest.
@@ -30,9 +40,10 @@ pub(crate) fn search<M: Model>(
     items: impl Iterator<Item = Item>,
     pinned: &[(OpId, OpId)],
     cells: Cells<M::Value>,
+    optionals: Optionals,
     budget: &mut u64,
 ) -> Searched {
-    let mut search = Search::new(history, items, cells);
+    let mut search = Search::new(history, items, cells, optionals);
     for (first, second) in pinned {
         let find = |id| search.entries.binary_search_by_key(id, |entry| entry.id);
         if let (Ok(first), Ok(second)) = (find(first), find(second)) {
@@ -58,8 +69,9 @@ struct Entry {
     placed: bool,
 }
 
-/// The order in which to try entries: by hint, then by urgency. The last field is the entry.
-type Rank = (u64, Tick, usize);
+/// The order in which to try entries: those put off come last, then by hint, then by urgency. The
+/// last field is the entry.
+type Rank = ((bool, u64), Tick, usize);
 
 /// One placed entry, with what is needed to take it back.
 struct Move {
@@ -78,6 +90,7 @@ struct Spent {
 
 struct Search<'a, M: Model> {
     history: &'a History<M>,
+    optionals: Optionals,
     entries: Vec<Entry>,
     cells: Cells<M::Value>,
     path: Vec<Move>,
@@ -101,6 +114,7 @@ impl<'a, M: Model> Search<'a, M> {
         history: &'a History<M>,
         items: impl Iterator<Item = Item>,
         cells: Cells<M::Value>,
+        optionals: Optionals,
     ) -> Self {
         let mut entries = Vec::new();
         let mut deadlines = BTreeSet::new();
@@ -127,6 +141,7 @@ impl<'a, M: Model> Search<'a, M> {
         }
         Search {
             history,
+            optionals,
             steps: entries.len() as u64,
             entries,
             cells,
@@ -180,7 +195,8 @@ impl<'a, M: Model> Search<'a, M> {
 
     fn rank(&self, at: usize) -> Rank {
         let entry = &self.entries[at];
-        (self.history.op(entry.id).hint.unwrap_or(u64::MAX), entry.deadline, at)
+        let is_late = self.optionals == Optionals::Last && entry.deadline == NEVER;
+        ((is_late, self.history.op(entry.id).hint.unwrap_or(u64::MAX)), entry.deadline, at)
     }
 
     fn open_until(&mut self, deadline: Tick) {
@@ -214,13 +230,17 @@ impl<'a, M: Model> Search<'a, M> {
     /// Places the best-ranked open read or write that fits, among those ranked after `after`.
     fn place(&mut self, writes: bool, after: Option<Rank>) -> bool {
         let mark = self.cells.mark();
-        let from = after.map_or((0, 0, 0), |(hint, deadline, at)| (hint, deadline, at + 1));
+        let from = after.map_or(((false, 0), 0, 0), |(hint, deadline, at)| (hint, deadline, at + 1));
+        let last_optional = self.path.last().filter(|made| made.rank.0.0).map(|made| made.mark);
         let fitting = self.open[usize::from(writes)].range(from..).find(|rank| {
             let entry = &self.entries[rank.2];
             self.steps += 1;
             self.cells.rewind(mark);
             entry.follows.iter().all(|&before| self.entries[before].placed)
                 && entry.precedes.is_none_or(|later| !self.entries[later].placed)
+                && last_optional.is_none_or(|since| {
+                    !self.cells.is_same_without(since, |cells| self.history.fits(entry.id, cells))
+                })
                 && self.history.fits(entry.id, &mut self.cells)
         });
         let Some(&rank) = fitting else {

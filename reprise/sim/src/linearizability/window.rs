@@ -5,7 +5,7 @@
 //! of the whole history would give one of the window, so a window with none proves a violation.
 
 use crate::linearizability::partition::Part;
-use crate::linearizability::search::{Item, Searched, search};
+use crate::linearizability::search::{Item, Optionals, Searched, search};
 use crate::linearizability::{Cells, History, Model, OpId};
 use std::collections::BTreeSet;
 
@@ -14,6 +14,7 @@ pub(crate) fn fails_near<M: Model>(
     history: &History<M>,
     part: &Part,
     culprit: OpId,
+    optionals: Optionals,
     budget: &mut u64,
 ) -> bool {
     let mut keys = BTreeSet::new();
@@ -32,7 +33,7 @@ pub(crate) fn fails_near<M: Model>(
             id,
             required: history.precedes(anchor, id) && history.op(id).returned <= closes,
         });
-        match search(history, items, &[], cells_after(history, anchor), budget) {
+        match search(history, items, &[], cells_after(history, anchor), optionals, budget) {
             Searched::Found(_) => {}
             Searched::Exhausted(_) => return true,
             Searched::OutOfBudget => break,
