@@ -87,6 +87,17 @@ impl Durability {
         Ok(())
     }
 
+    /// The index at which the store says that it executed an operation, if the logs bear that out:
+    /// its command is there, no node has another request there, and acknowledgements have reached it.
+    pub fn executed_at(&mut self, context: &Context<'_>, op: OpId) -> Option<u64> {
+        let (index, request) = self.find(context, op)?;
+        let is_agreed = (0..NODES as u8).map(NodeId).all(|node| {
+            self.logs.follow(context.world, node);
+            self.logs.ever_at(node, index).is_none_or(|held| held == request)
+        });
+        (is_agreed && index < self.acknowledged.len() as u64).then_some(index)
+    }
+
     /// The entry that the hint points to, if it really holds the operation's command.
     fn find(&mut self, context: &Context<'_>, op: OpId) -> Option<(u64, Fingerprint)> {
         let Some(Hint::Written { index, offset, .. }) = context.record.details(op).hint else {

@@ -90,6 +90,8 @@ impl Lineages {
                 last_answers.insert(first.lineage, op);
             }
         }
+        // A lineage that is too hard to check must not hide a violation in a later one.
+        let mut undecided = None;
         for (lineage, last) in last_answers {
             let seen = |op: OpId| effects[op.0 as usize].iter().rfind(|it| self.sees(lineage, it));
             for op in record.history.ids().filter(|&op| seen(op).is_none()) {
@@ -104,9 +106,12 @@ impl Lineages {
                 }
                 Some(effect) => InBranch::Unanswered(Some(effect.hint.order())),
             });
-            linearizability::check(record, &branch)?;
+            match linearizability::check(record, &branch) {
+                Err(doubt) if !doubt.kind().is_bug() => _ = undecided.get_or_insert(doubt),
+                decided => decided?,
+            }
         }
-        Ok(())
+        undecided.map_or(Ok(()), Err)
     }
 
     /// `lineage` lacks the effect, and has answered `last`.

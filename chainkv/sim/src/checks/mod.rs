@@ -39,6 +39,7 @@ mod money;
 mod operations;
 mod pace;
 mod rebuild;
+mod refusals;
 pub mod replies;
 mod rising_map;
 mod seen_requests;
@@ -573,6 +574,13 @@ impl Checks {
             true => self.chains.losses.lineages.check(record),
             false => linearizability::check(record, &record.history),
         };
+        let checked = checked.or_else(|found| {
+            if !found.kind().is_bug() {
+                let context = Context { world, record, chains: &self.chains };
+                refusals::check(&mut self.durability, &context)?;
+            }
+            Err(found)
+        });
         let undecided = match checked {
             Err(doubt) if !doubt.kind().is_bug() => Some(doubt),
             decided => world.reported(decided).map(|()| None)?,

@@ -52,7 +52,8 @@ impl<V: Clone> Cells<V> {
         let now = self.mark();
         let changes = |cells: &mut Self| {
             let changes = step(cells).then(|| {
-                let changed = cells.changed_since(since).filter(|(key, old)| old != cells.get(*key));
+                let changed =
+                    cells.changed_since(since).filter(|(key, old)| old != cells.get(*key));
                 BTreeMap::from_iter(changed.map(|&(key, _)| (key, cells.get(key).clone())))
             });
             cells.rewind(now);

@@ -9,35 +9,41 @@ use crate::linearizability::projection::refute_projections;
 use crate::linearizability::refute::refute;
 use crate::linearizability::repair::{OrderedPart, repair};
 use crate::linearizability::search::{Optionals, Searched, search};
+use crate::linearizability::unseen::has_order_without_unseen;
 use crate::linearizability::window::fails_near;
 use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdict};
 
 /// Search steps that take a few tenths of a second, and a few tens of megabytes, at most.
 pub const DEFAULT_BUDGET: u64 = 6_000_000;
 
-/// Checks a history, searching for at most about `budget` steps if the hints do not prove it good.
+/// Checks a history, searching for about `budget` steps if the hints do not prove it good, and for
+/// as many again before it calls it undecided.
 pub fn check<M: Model>(history: &History<M>, budget: u64) -> Verdict {
     let all: Vec<OpId> = history.ids().collect();
     if order::replay(history, &order::hinted(history, &all, &history.returns, took_effect)).is_ok()
     {
         return Verdict::Linearizable;
     }
-    let doubt = match check_parts(history, Optionals::Hinted, budget) {
+    let doubt = match check_parts(history, parts(history), Optionals::Hinted, budget) {
         doubt @ Verdict::Undecided(_) => doubt,
         decided => return decided,
     };
-    if let Some(proof) = find_cycle(history, budget.saturating_mul(4)).or_else(|| refute_projections(history, budget / 2)) {
+    if let Some(proof) = find_cycle(history, budget.saturating_mul(4))
+        .or_else(|| refute_projections(history, budget / 2))
+    {
         return Verdict::Violated(proof);
     }
-    match check_parts(history, Optionals::Last, budget) {
-        Verdict::Undecided(_) => doubt,
-        decided => decided,
-    }
+    if has_order_without_unseen(history, budget / 2) { Verdict::Linearizable } else { doubt }
 }
 
-/// Steps 2 to 7 of [`check`] alone.
-pub fn check_parts<M: Model>(history: &History<M>, optionals: Optionals, mut budget: u64) -> Verdict {
-    let (mut unordered, mut ordered) = (parts(history), Vec::new());
+/// Finds an order for each part and merges those, or gives the verdict on one that has none.
+pub(crate) fn check_parts<M: Model>(
+    history: &History<M>,
+    mut unordered: Vec<Part>,
+    optionals: Optionals,
+    mut budget: u64,
+) -> Verdict {
+    let mut ordered = Vec::new();
     let mut repair_budget = budget / 2;
     loop {
         match order_each(history, std::mem::take(&mut unordered), optionals, &mut budget) {

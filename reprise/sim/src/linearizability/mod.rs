@@ -15,7 +15,7 @@
 //!    on the cycle are joined, and checked again as one.
 //! 8. `precedence`: if a search gives up, look for a cycle in what must precede what.
 //! 9. `projection`: failing that, take steps 3 to 5 for each key, or each few keys, alone.
-//! 10. Take steps 2 to 7 again, but try writes of unknown outcome only where nothing else fits.
+//! 10. `unseen`: or look for an order without the writes of unknown outcome that nobody saw.
 //!
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
@@ -33,6 +33,7 @@ mod projection;
 mod refute;
 mod repair;
 mod search;
+mod unseen;
 mod verdict;
 mod window;
 
@@ -45,5 +46,5 @@ pub use precedence::find_cycle;
 #[doc(hidden)]
 pub use projection::refute_projections;
 #[doc(hidden)]
-pub use {check::check_parts, search::Optionals};
+pub use unseen::has_order_without_unseen;
 pub use verdict::{Contradiction, Symptom, Verdict};

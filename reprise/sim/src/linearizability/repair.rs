@@ -50,8 +50,14 @@ pub(crate) fn repair<M: Model>(
         let mut share = (STEPS_MIN + STEPS_PER_OPERATION * part.ops.len() as u64).min(*budget);
         *budget -= share;
         pinned.push((later, earlier));
-        let searched =
-            search(history, part.items(history), pinned, history.fresh_cells(), Optionals::Hinted, &mut share);
+        let searched = search(
+            history,
+            part.items(history),
+            pinned,
+            history.fresh_cells(),
+            Optionals::Hinted,
+            &mut share,
+        );
         *budget += share;
         if let Searched::Found(other) = searched {
             *order = other;

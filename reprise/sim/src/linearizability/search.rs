@@ -18,7 +18,7 @@ pub(crate) struct Item {
 
 /// When a search tries an optional write. Either way it is exhaustive.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Optionals {
+pub(crate) enum Optionals {
     /// Where its hint puts it. This is quickest if the hints are nearly right.
     Hinted,
     /// Once nothing else has worked, and never just to be overwritten. A state is then first reached
@@ -230,7 +230,8 @@ impl<'a, M: Model> Search<'a, M> {
     /// Places the best-ranked open read or write that fits, among those ranked after `after`.
     fn place(&mut self, writes: bool, after: Option<Rank>) -> bool {
         let mark = self.cells.mark();
-        let from = after.map_or(((false, 0), 0, 0), |(hint, deadline, at)| (hint, deadline, at + 1));
+        let from =
+            after.map_or(((false, 0), 0, 0), |(hint, deadline, at)| (hint, deadline, at + 1));
         let last_optional = self.path.last().filter(|made| made.rank.0.0).map(|made| made.mark);
         let fitting = self.open[usize::from(writes)].range(from..).find(|rank| {
             let entry = &self.entries[rank.2];

@@ -27,7 +27,9 @@ pub(crate) fn fails_near<M: Model>(
         let closes = history.op(culprit).returned;
         let inside = |&&id: &&OpId| {
             let settled_by = history.op(id).before.unwrap_or(id);
-            settled_by != anchor && !history.precedes(settled_by, anchor) && history.op(id).called < closes
+            settled_by != anchor
+                && !history.precedes(settled_by, anchor)
+                && history.op(id).called < closes
         };
         let items = part.ops.iter().filter(inside).map(|&id| Item {
             id,

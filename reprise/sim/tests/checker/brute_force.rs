@@ -4,6 +4,7 @@ use crate::bank::{Ask, Bank};
 use reprise::Rng;
 use reprise::linearizability::{
     Cells, DEFAULT_BUDGET, History, Model, OpId, Outcome, Verdict, check, find_cycle,
+    has_order_without_unseen, refute_projections,
 };
 
 const KEYS: u64 = 3;
@@ -50,8 +51,9 @@ fn has_order(
         })
 }
 
-/// A history of a store that keeps real time, but only sometimes the order of a stream.
-fn random_history(rng: &mut Rng, gives_up: bool) -> (History<Bank>, Vec<u32>) {
+/// A history of a store that keeps real time, but only sometimes the order of a stream. With more
+/// than ten `kinds` of operation, some write two keys.
+fn random_history(rng: &mut Rng, gives_up: bool, kinds: u64) -> (History<Bank>, Vec<u32>) {
     let (mut history, mut streams, mut cells) = (History::new(Bank), Vec::new(), Cells::new(0));
     let (mut waiting, mut done) = (Vec::<OpId>::new(), Vec::new());
     let (operations, hints) = (4 + rng.below(7) as usize, rng.below(3));
@@ -59,11 +61,13 @@ fn random_history(rng: &mut Rng, gives_up: bool) -> (History<Bank>, Vec<u32>) {
         let (key, value) = (rng.below(KEYS) as u32, step as i64);
         match rng.below(8) {
             0..=3 if streams.len() < operations => {
-                let ask = match rng.below(10) {
+                let ask = match rng.below(kinds) {
                     0..=3 => Ask::Get(vec![key]),
                     4..=6 => Ask::Put(vec![key], value),
                     7 => Ask::Add(key, value),
                     8 => Ask::Swap { key, old: 0, new: value },
+                    10 | 11 => Ask::Put(vec![key, (key + 1) % KEYS as u32], value % 3),
+                    12 => Ask::Move { from: key, to: (key + 1) % KEYS as u32, amount: 1 },
                     _ => Ask::Get(vec![key, (key + 1) % KEYS as u32]),
                 };
                 streams.push(rng.below(STREAMS) as u32);
@@ -100,10 +104,11 @@ fn random_history(rng: &mut Rng, gives_up: bool) -> (History<Bank>, Vec<u32>) {
     (history, streams)
 }
 
-fn agrees_with_brute_force(gives_up: bool) {
+fn agrees_with_brute_force(gives_up: bool, kinds: u64) {
+    let (mut projected, mut ordered) = (0, 0);
     let (mut violated, mut cycles) = (0, 0);
     for seed in 0..60_000 {
-        let (history, streams) = random_history(&mut Rng::new(seed), gives_up);
+        let (history, streams) = random_history(&mut Rng::new(seed), gives_up, kinds);
         let is_good = has_order(&history, (&streams, gives_up), 0, &Cells::new(0));
         match check(&history, DEFAULT_BUDGET) {
             Verdict::Linearizable if is_good => {}
@@ -114,18 +119,31 @@ fn agrees_with_brute_force(gives_up: bool) {
         let cycle = find_cycle(&history, DEFAULT_BUDGET);
         assert!(!is_good || cycle.is_none(), "seed {seed}: {cycle:?}");
         cycles += u32::from(cycle.is_some());
+        let proof = refute_projections(&history, DEFAULT_BUDGET);
+        assert!(!is_good || proof.is_none(), "seed {seed}: {proof:?}");
+        projected += u32::from(proof.is_some());
+        let is_ordered = has_order_without_unseen(&history, DEFAULT_BUDGET);
+        assert!(is_good || !is_ordered, "seed {seed}");
+        ordered += u32::from(is_ordered);
     }
+    assert!(projected > 2_500 && ordered > 2_500, "{projected} {ordered}");
     assert!((5_000..55_000).contains(&violated) && cycles > 2_500, "{violated} {cycles}");
 }
 
 #[test]
 fn the_checker_agrees_with_brute_force_on_pipelines_across_keys() {
-    agrees_with_brute_force(false);
+    agrees_with_brute_force(false, 10);
 }
 
 #[test]
 fn it_agrees_too_where_writes_are_given_up() {
-    agrees_with_brute_force(true);
+    agrees_with_brute_force(true, 10);
+}
+
+#[test]
+fn it_agrees_too_where_writes_span_keys_and_values_repeat() {
+    agrees_with_brute_force(false, 15);
+    agrees_with_brute_force(true, 15);
 }
 
 #[test]

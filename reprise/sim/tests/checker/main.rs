@@ -3,6 +3,7 @@
 mod bank;
 mod brute_force;
 mod given_up;
+mod hard;
 mod jepsen;
 mod simulated;
 mod stories;

@@ -49,6 +49,26 @@ fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
 }
 
 #[test]
+fn it_does_so_among_more_increments_of_unknown_outcome_than_a_search_can_order() {
+    edits_replies!(RefusesAmongUnknowns, |bytes| {
+        if (6..=10).contains(&bytes.len()) && bytes.starts_with(b":") {
+            match bytes[4] {
+                b'7' => *bytes = b"-UNAVAILABLE\r\n".into(),
+                _ => *bytes = b"-UNKNOWN\r\n".into(),
+            }
+        }
+    });
+    let mut plan = quiet();
+    let burst = serde_json::json!([{ "at": "2s", "lasts": "100ms", "rate": 20_000 }]);
+    (plan.workload.clients, plan.workload.keys, plan.workload.rate) = (64, 4, 1);
+    plan.workload.mix = serde_json::from_value(serde_json::json!({ "incrby": 1 })).unwrap();
+    plan.workload.bursts = serde_json::from_value(burst).unwrap();
+    let found =
+        fires::<RefusesAmongUnknowns>(&plan, "linearizability", "refused write took effect");
+    assert!(found.summary.contains("committed and executed"), "{}", found.summary);
+}
+
+#[test]
 fn a_plan_that_reports_only_what_clients_see_has_the_same_trace_and_still_finds_a_stale_read() {
     let mut plan = quiet();
     let with_all_checks = crate::run::<chainkv_sim::ChainKv>(&plan).trace_hash;
