@@ -1,15 +1,16 @@
 //! A proof from the nodes' logs that a refused write took effect.
 //!
 //! Among dozens of increments of unknown outcome, some add up to nearly any amount, so replies alone
-//! may never settle this. The store says which entry it executed, and the synced bytes of that entry
-//! must hold a command that was refused each time that a client had sent it.
+//! may never settle this. The store says which entries it executed, and their synced bytes must hold
+//! a command more often than clients had sent it without being refused.
 
 use super::durability::{Context, Durability};
 use super::linearizability::PROPERTY;
 use crate::model::{KeyValue, Value};
-use crate::record::Record;
+use crate::record::{Hint, Record};
 use reprise::linearizability::{Cells, Model, OpId, Outcome, Symptom};
 use reprise::plan::Violation;
+use std::collections::BTreeSet;
 
 pub fn check(durability: &mut Durability, context: &Context<'_>) -> Result<(), Violation> {
     let (record, history) = (context.record, &context.record.history);
@@ -18,14 +19,25 @@ pub fn check(durability: &mut Durability, context: &Context<'_>) -> Result<(), V
     for op in changes(record).filter(|&op| is_refused(op)) {
         let Some(index) = durability.executed_at(context, op) else { continue };
         let logged = record.logged(op);
-        let executed = effects[op.0 as usize].iter().map(|effect| effect.at).max();
-        let is_in_time = |other| Some(record.details(other).called.at) <= executed;
-        let sends_it = |other| {
-            let command = history.input(other);
-            *command == logged
-                || (record.details(other).is_transaction && command.parts().contains(&logged))
-        };
-        if history.ids().all(|other| is_refused(other) || !is_in_time(other) || !sends_it(other)) {
+        let executed = |op: OpId| effects[op.0 as usize].iter().map(|effect| effect.at).max();
+        let (mut places, mut sent) = (BTreeSet::new(), 0);
+        for other in history.ids().filter(|&it| Some(record.details(it).called.at) <= executed(op))
+        {
+            let (command, details) = (history.input(other), record.details(other));
+            if !is_refused(other) {
+                sent += match details.is_transaction {
+                    true => command.parts().iter().filter(|&&part| part == logged).count(),
+                    false => usize::from(*command == logged),
+                };
+            }
+            if record.logged(other) == logged
+                && executed(other) <= executed(op)
+                && durability.executed_at(context, other).is_some()
+            {
+                places.extend(details.hint.map(Hint::order));
+            }
+        }
+        if places.len() > sent {
             let command = history.input(op);
             let summary =
                 format!("{command} was refused, but was committed and executed as #{index}");

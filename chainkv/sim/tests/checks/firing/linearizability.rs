@@ -61,7 +61,7 @@ fn it_does_so_among_more_increments_of_unknown_outcome_than_a_search_can_order()
     let mut plan = quiet();
     let burst = serde_json::json!([{ "at": "2s", "lasts": "100ms", "rate": 20_000 }]);
     (plan.workload.clients, plan.workload.keys, plan.workload.rate) = (64, 4, 1);
-    plan.workload.mix = serde_json::from_value(serde_json::json!({ "incrby": 1 })).unwrap();
+    plan.workload.mix = serde_json::from_value(serde_json::json!({ "increment": 1 })).unwrap();
     plan.workload.bursts = serde_json::from_value(burst).unwrap();
     let found =
         fires::<RefusesAmongUnknowns>(&plan, "linearizability", "refused write took effect");
