@@ -5,7 +5,7 @@
 //! runs decide that, and those include the rechecks with which it began.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Report, Totals};
+use crate::{CampaignStatus, Recheck, Report, Totals};
 use reprise_driver::triage::FindingId;
 use reprise_plan::Catalog;
 
@@ -108,8 +108,15 @@ impl Report {
             CampaignStatus::Finished => {
                 let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
                 let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
-                let (id, why) = wanted.find_map(|it| Some((&it.id, it.error.as_ref()?)))?;
-                format!("could not recheck {id}: {why}")
+                let has_failed = self.findings.iter().any(|it| it.finding.counts());
+                wanted.find_map(|Recheck { id, error, backlog, .. }| {
+                    match (error, backlog.runs()) {
+                        (Some(why), _) => Some(format!("could not recheck {id}: {why}")),
+                        (None, runs) => (runs > 0 && !has_failed).then(|| {
+                            format!("has not run {} of {id}", counted(runs, "recorded failure"))
+                        }),
+                    }
+                })?
             }
         })
     }

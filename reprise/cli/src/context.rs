@@ -120,10 +120,10 @@ impl Context {
     }
 }
 
-/// Says that a recheck has to expand a build's failing seeds on another.
+/// Says why a recheck cannot get the plans of a build's failing seeds.
 pub fn note_missing_build(id: &BuildId, why: &anyhow::Error) {
     crate::show::note(format_args!(
-        "note: the seeds that failed on build {} may now mean other plans: {why:#}",
+        "note: the plans of the seeds that failed on build {} are not at hand: {why:#}",
         id.short()
     ));
 }

@@ -8,6 +8,7 @@ mod corpus;
 mod pool;
 mod search;
 
+use crate::recheck::{EarlierBuilds, LocalRechecker};
 use crate::{Campaign, CampaignId, Error, Grouping, Notice, RecheckTask, State, Throttle};
 use corpus::HuntCorpus;
 use nix::sys::resource::{UsageWho, getrusage};
@@ -16,7 +17,6 @@ use pool::ThreadPool;
 use reprise_driver::runner::{Build, BuildId, Runner};
 use reprise_plan::{Plan, Seed};
 use search::Search;
-use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -92,7 +92,7 @@ pub fn hunt(
     let grouping = grouping_of(state, &campaign)?;
     search.has_found = grouping.has_found_any();
     let to_recheck = rechecks_left(state, &campaign)?;
-    let earlier_builds = builds_needed(&to_recheck, resources);
+    let earlier_builds = EarlierBuilds::of(&to_recheck, resources.builds);
     let corpus = HuntCorpus::load(&campaign, resources, &state.failing_seeds(campaign.id)?);
     let mut hunt = Hunt {
         state,
@@ -105,6 +105,7 @@ pub fn hunt(
         ),
         corpus,
         jobs,
+        builds: resources.builds,
         grouping,
         findings: 0,
         meter,
@@ -136,12 +137,6 @@ fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>,
     Ok(tasks.into_iter().rev().filter(is_left).collect())
 }
 
-/// The builds that have failed the seeds in these tasks' samples.
-fn builds_needed(tasks: &[RecheckTask], resources: Resources<'_>) -> BTreeMap<BuildId, Build> {
-    let ids = BTreeSet::from_iter(tasks.iter().flat_map(RecheckTask::builds_needed));
-    ids.into_iter().filter_map(|id| Some((id.clone(), (resources.builds)(id)?))).collect()
-}
-
 /// The grouping of all that is on record.
 fn grouping_of(state: &State, campaign: &Campaign) -> Result<Grouping, Error> {
     let earlier = state.earlier_findings(campaign)?;
@@ -168,6 +163,7 @@ struct Hunt<'a> {
     pool: Arc<ThreadPool>,
     corpus: HuntCorpus,
     jobs: usize,
+    builds: &'a dyn Fn(&BuildId) -> Option<Build>,
     grouping: Grouping,
     /// How many findings were last published.
     findings: usize,
@@ -194,6 +190,10 @@ impl Hunt<'_> {
             let mut notices = self.record()?;
             if was_idle && !self.pool.is_stopped() {
                 self.grouping.end_search();
+                if self.work_on_a_backlog(interrupted)? {
+                    watch(&self.progress(&notices));
+                    continue;
+                }
                 if self.pool.campaign.goal.is_repeatable() {
                     self.grouping.use_lowest_seeds();
                 }
@@ -212,6 +212,30 @@ impl Hunt<'_> {
             watch(&self.progress(&notices));
             std::thread::park_timeout(TICK);
         }
+    }
+
+    /// Runs more of the recorded failures that the samples left out, unless the hunt fails anyway. Says
+    /// whether there were any.
+    fn work_on_a_backlog(&self, interrupted: &AtomicBool) -> Result<bool, Error> {
+        let Hunt { state, builds, jobs, ref pool, .. } = *self;
+        let Campaign { id, goal, .. } = &pool.campaign;
+        if goal.base.is_none() && self.grouping.has_found_any() {
+            return Ok(false);
+        }
+        let due = state.rechecks(*id)?.into_iter().find(|it| it.backlog.is_due());
+        let Some(mut recheck) = due else { return Ok(false) };
+        let charge = |cpu| {
+            pool.pool_state().charge_rechecking(cpu);
+            !interrupted.load(Ordering::Relaxed)
+        };
+        let rechecker = LocalRechecker { state, goal, build: &pool.build, builds, jobs };
+        match rechecker.advance(&mut recheck, &charge) {
+            // A resumed hunt starts again on the parts that were cut short.
+            _ if interrupted.load(Ordering::Relaxed) => {}
+            Ok(()) => pool.pool_state().update_recheck(recheck),
+            Err(error) => pool.pool_state().error = Some(error),
+        }
+        Ok(true)
     }
 
     fn is_idle(&self) -> bool {

@@ -4,11 +4,11 @@ use super::TICK;
 use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
-use crate::{Analysis, Batch, Campaign, Error, Mode, RecheckTask};
-use reprise_driver::runner::{Build, BuildId, Input, Run, Runner};
+use crate::recheck::EarlierBuilds;
+use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
+use reprise_driver::runner::{Build, Input, Run, Runner};
 use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::thread::{self, Thread};
@@ -27,7 +27,7 @@ pub(super) struct ThreadPool {
     pub campaign: Campaign,
     pub build: Build,
     /// Those that have failed the seeds which are to be rechecked.
-    earlier_builds: BTreeMap<BuildId, Build>,
+    earlier_builds: EarlierBuilds,
     cores: Cores,
     pool_state: Mutex<PoolState>,
     stop: AtomicBool,
@@ -77,7 +77,13 @@ impl PoolState {
         }
     }
 
-    fn charge_rechecking(&mut self, cpu: Duration) {
+    /// Replaces a recheck that has gone on since the clock was last read.
+    pub fn update_recheck(&mut self, recheck: Recheck) {
+        self.rechecking += 1;
+        self.batch.rechecks.push(recheck);
+    }
+
+    pub fn charge_rechecking(&mut self, cpu: Duration) {
         self.charge(cpu);
         self.search.totals.recheck_cpu += cpu;
         self.batch.tally.totals.recheck_cpu += cpu;
@@ -96,7 +102,7 @@ impl ThreadPool {
         campaign: Campaign,
         build: Build,
         search: Search,
-        (to_recheck, earlier_builds): (Vec<RecheckTask>, BTreeMap<BuildId, Build>),
+        (to_recheck, earlier_builds): (Vec<RecheckTask>, EarlierBuilds),
         shared: Vec<Arc<Mutex<Shared>>>,
     ) -> Arc<ThreadPool> {
         let (batch, jobs, rechecking) = (Batch::default(), shared.len(), to_recheck.len());
@@ -274,14 +280,7 @@ impl ThreadPool {
     }
 
     fn recheck(&self, runner: &mut Runner, mut task: RecheckTask) -> Result<(), Error> {
-        for failures in &mut task.sample {
-            if let Some(build) = failures.build_needed().and_then(|it| self.earlier_builds.get(it))
-            {
-                let mut origin = Runner::new(build);
-                // A build that no longer runs is as good as missing.
-                let _ = failures.expand(|seed, profile| origin.expand(seed, profile));
-            }
-        }
+        self.earlier_builds.expand(&mut task);
         let recheck = task.run(&self.campaign.goal, runner, |cpu| {
             self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()

@@ -34,6 +34,11 @@ pub fn occurrence_name(campaign: &str, finding: &FindingId) -> String {
 }
 
 impl<Campaign> Occurrence<Campaign> {
+    /// Whether its plan is another than that of one of its failures.
+    pub(super) fn has_own_plan(&self) -> bool {
+        self.finding.shrunk || self.finding.seeds == 0
+    }
+
     pub(super) fn recorded(
         &self,
         with_plan: bool,

@@ -3,27 +3,33 @@
 //!
 //! Whatever fails in a recheck becomes one of the campaign's findings, so the verdict needs to know
 //! nothing of other campaigns. A finding whose plans pass is *not reproduced*, which proves little.
-//! Only `verify` runs all its recorded failures, and only that makes it *gone*.
+//! A hunt passes only once it has run all such a finding's recorded failures too. Only `verify` makes it
+//! *gone*, which ends that.
 
+mod backlog;
 mod evidence;
 mod fix;
+mod local;
 mod on_farm;
 mod recorded_plans;
 mod run;
 mod task;
 mod upgrade;
 
+pub use backlog::Backlog;
 pub use evidence::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
 };
 pub use fix::{Conclusion, FixCheck, nondeterminism};
+pub(crate) use local::EarlierBuilds;
+pub use local::LocalRechecker;
 pub use on_farm::OnFarm;
 pub use recorded_plans::{PlanSource, RecordedPlans};
 pub use task::RecheckTask;
 pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
 
 use crate::numbers::{counted, grouped};
-use crate::{Finding, Label};
+use crate::{Finding, Goal, Label};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureType, FindingId, ShrunkFailure};
 use reprise_plan::{Failure, Plan, Seed};
@@ -58,7 +64,10 @@ pub struct Recheck {
     /// The failures of the finding that a farm had chosen its sample from.
     #[serde(default)]
     pub on_farm: OnFarm,
-    /// Why a farm's workers could not make it, if they could not.
+    /// The recorded failures that it has yet to run.
+    #[serde(default)]
+    pub backlog: Backlog,
+    /// Why it could not be made, or not in full. A farm's queries need this field to be the last.
     pub error: Option<String>,
 }
 
@@ -97,6 +106,7 @@ impl Recheck {
             gone_on: None,
             is_verified_by_user: false,
             on_farm: OnFarm::default(),
+            backlog: Backlog::default(),
             error: None,
         }
     }
@@ -135,6 +145,27 @@ impl Recheck {
             }
         }
         graver
+    }
+
+    /// Whether it is enough to fail a hunt with this goal. With a base, any failure may be inherited.
+    fn fails(&self, goal: &Goal) -> bool {
+        let counts = |it: &Remaining| goal.looks_for(&FailureType::of(&it.failure));
+        goal.base.is_none() && self.remaining.iter().any(counts)
+    }
+
+    /// Counts some failures with the others of their symptom. The first are kept only if it `has_room`.
+    fn add_remaining(&mut self, mut more: Remaining, has_room: bool) {
+        let failure_type = FailureType::of(&more.failure);
+        let is_alike = |it: &&mut Remaining| FailureType::of(&it.failure) == failure_type;
+        let Some(alike) = self.remaining.iter_mut().find(is_alike) else {
+            return self.remaining.extend(has_room.then_some(more));
+        };
+        // A recorded failure is the better example, since the user can name it.
+        if alike.count == 0 && more.count > 0 && alike.shrunk.is_none() {
+            std::mem::swap(alike, &mut more);
+        }
+        alike.count = alike.count.saturating_add(more.count);
+        alike.variations = alike.variations.saturating_add(more.variations);
     }
 
     /// Whether some of its recorded failures have remained as this finding of its campaign.

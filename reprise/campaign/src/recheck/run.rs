@@ -4,7 +4,7 @@
 //! there. Its shrunk plan, or enough of its variations, must fail in the same way.
 
 use super::evidence::run_id;
-use super::{Recheck, RecheckTask, RecordedFailures, Remaining};
+use super::{Backlog, Recheck, RecheckTask, RecordedFailures, Remaining};
 use crate::guided::failure_id;
 use crate::{Finding, Goal, Profile, Totals, plain_type};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
@@ -26,7 +26,7 @@ impl RecheckTask {
         runner: &mut Runner,
         charge: impl FnMut(Duration) -> bool,
     ) -> Result<Recheck, RunError> {
-        let mut runs = Runs {
+        let runs = Runs {
             task: self,
             goal,
             catalog: runner.catalog()?,
@@ -34,18 +34,14 @@ impl RecheckTask {
             charge,
             events: 0,
             stopped: false,
-            recheck: Recheck::of(self),
+            recheck: Recheck { backlog: self.backlog.clone(), ..Recheck::of(self) },
             recurred_as: None,
         };
-        let mut is_there = runs.run_its_plans()? || runs.run_variations()?;
-        // Those of an ignored finding may be where a second bug has been hiding.
-        if !is_there || goal.ignore.iter().any(|it| it.id == self.finding.id) {
-            // Where the variations cannot tell, as for a hang, the failures themselves decide.
-            is_there |= runs.run_sample()? && !self.finding.variations.is_decisive();
+        let mut recheck = if self.is_part { runs.run_part()? } else { runs.run_all()? };
+        if recheck.fails(goal) {
+            recheck.backlog.skip();
         }
-        let recheck =
-            Recheck { reproduced_as: runs.recurred_as.filter(|_| is_there), ..runs.recheck };
-        goal.keep_apart(runs.runner, &runs.catalog, &self.finding, recheck)
+        Ok(recheck)
     }
 
     fn has_its_symptom(&self, failure: &Failure) -> bool {
@@ -76,6 +72,36 @@ enum Source {
 }
 
 impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
+    fn run_all(mut self) -> Result<Recheck, RunError> {
+        let (RecheckTask { finding, profile, .. }, goal) = (self.task, self.goal);
+        let mut is_there = self.run_its_plans()? || self.run_variations()?;
+        // Those of an ignored finding may be where a second bug has been hiding.
+        if !is_there || goal.ignore.iter().any(|it| it.id == finding.id) {
+            // Where the variations cannot tell, as for a hang, the failures themselves decide.
+            is_there |= self.run_sample()? && !finding.variations.is_decisive();
+        }
+        self.recheck.reproduced_as = self.recurred_as.take().filter(|_| is_there);
+        self.recheck.gone_on.take_if(|_| is_there);
+        // More failures would tell nothing of a bug that is still there, or that this hunt is not about.
+        if self.recheck.reproduced_as.is_some()
+            || self.is_set_aside(profile)
+            || !goal.selects(&finding.failure)
+        {
+            self.recheck.backlog = Backlog::default();
+        }
+        goal.keep_apart(self.runner, &self.catalog, finding, self.recheck)
+    }
+
+    fn run_part(mut self) -> Result<Recheck, RunError> {
+        for RecordedFailures { plan, profile, .. } in &self.task.sample {
+            if let Some(plan) = plan {
+                self.try_plan(plan.clone(), profile, Source::Variation)?;
+            }
+        }
+        self.run_sample()?;
+        Ok(self.recheck)
+    }
+
     /// Runs its plan and then its earlier ones, and says whether one shows the bug.
     fn run_its_plans(&mut self) -> Result<bool, RunError> {
         self.try_plan(self.task.finding.plan.clone(), &self.task.profile, Source::Own)?;
@@ -98,9 +124,9 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     /// Says whether they show the bug.
     fn run_variations(&mut self) -> Result<bool, RunError> {
         let (variations, catalog) = (&self.task.finding.variations, self.catalog.clone());
-        let mut alike = 0;
+        let (mut alike, gone_on) = (0, self.recheck.gone_on.clone());
         for plan in variations.plans(&catalog) {
-            if self.stopped || self.recheck.gone_on.is_some() {
+            if self.stopped {
                 break;
             }
             alike += usize::from(self.try_plan(plan, &self.task.profile, Source::Variation)?);
@@ -109,6 +135,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
                 return Ok(true);
             }
         }
+        // A few that fail are a finding of their own, and do not reopen this one.
+        self.recheck.gone_on = gone_on;
         Ok(false)
     }
 
@@ -116,13 +144,31 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn run_sample(&mut self) -> Result<bool, RunError> {
         let (limit, mut alike) = (self.events.saturating_add(SAMPLE_EVENTS_MAX), 0);
         let mut seen = BTreeSet::new();
-        for (seed, plan, profile) in self.task.failures() {
-            if self.stopped || self.events >= limit || self.has_hung() {
+        let task = self.task;
+        let failures = task.sample.iter().flat_map(|of| of.failures.iter().map(move |it| (of, it)));
+        for (RecordedFailures { occurrence, build_id, profile, .. }, (seed, plan)) in failures {
+            let has_enough = match task.is_part {
+                true => self.recheck.fails(self.goal),
+                false => self.events >= limit || self.has_hung(),
+            };
+            if self.stopped || has_enough {
                 break;
             }
+            let (seed, plan) = (*seed, plan.as_ref());
             let is_short_run = plan.is_some_and(|it| failure_id(it) == seed);
             let here = if is_short_run { None } else { self.plan_here(seed, profile)? };
-            // If the build that failed is missing, the seed's plan on this one is the nearest there is.
+            match build_id.as_ref().filter(|&it| plan.is_none() && it != self.runner.build().id()) {
+                None => self.recheck.backlog.cross_off(occurrence, Some(seed)),
+                Some(missing) if task.is_part => {
+                    self.recheck.error = Some(format!(
+                        "only build {} knows the plans of the seeds that failed in {occurrence}, \
+                         and it is missing or does not run; make it again, or use another --state",
+                        missing.short()
+                    ));
+                }
+                Some(_) => {}
+            }
+            // Without that build, the seed's plan on this one may still show the bug.
             let Some(plan) = plan.or(here.as_ref()) else {
                 self.recheck.refused += 1;
                 continue;
@@ -315,19 +361,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let seed = if let Source::Sample(Some(seed)) = source { seed } else { failure_id(&plan) };
         let count = u64::from(matches!(source, Source::Sample(_)));
         let this = Remaining { count, variations: 1 - count, seed, failure, plan, shrunk };
-        let remaining = &mut self.recheck.remaining;
-        let has_room = is_own || remaining.len() < Recheck::SYMPTOMS_MAX;
-        match remaining.iter_mut().find(|it| FailureType::of(&it.failure) == failure_type) {
-            // A recorded failure is the better example, since the user can name it.
-            Some(alike) if alike.count < this.count && alike.shrunk.is_none() => {
-                *alike = Remaining { variations: alike.variations, ..this };
-            }
-            Some(alike) => {
-                alike.count += this.count;
-                alike.variations += this.variations;
-            }
-            None => remaining.extend(has_room.then_some(this)),
-        }
+        let has_room = is_own || self.recheck.remaining.len() < Recheck::SYMPTOMS_MAX;
+        self.recheck.add_remaining(this, has_room);
         is_own
     }
 }

@@ -1,9 +1,10 @@
 //! The plans that a finding keeps for later hunts.
 
-use super::OnFarm;
 use super::evidence::{Covered, Occurrence, RecordedFailures, run_id};
+use super::{Backlog, OnFarm};
 use crate::{Finding, Profile};
 use reprise_driver::runner::BuildId;
+use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
@@ -11,7 +12,7 @@ use std::collections::BTreeSet;
 /// The most earlier plans of its finding that a recheck runs.
 const EARLIER_PLANS_MAX: usize = 32;
 /// A task is sent to a farm, so its sample takes no more plans once it has this much of them.
-const PLAN_BYTES_MAX: usize = 256 << 10;
+pub(super) const PLAN_BYTES_MAX: usize = 256 << 10;
 
 /// An earlier finding, with all that a recheck needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -32,6 +33,12 @@ pub struct RecheckTask {
     /// As in [`Recheck::on_farm`](super::Recheck::on_farm).
     #[serde(default)]
     pub on_farm: OnFarm,
+    /// All that must be run before the hunt can pass, whether it is in the sample or not.
+    #[serde(default)]
+    pub backlog: Backlog,
+    /// Whether it is a part of a recheck's backlog, and so runs its whole sample and nothing else.
+    #[serde(default)]
+    pub is_part: bool,
 }
 
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
@@ -60,7 +67,28 @@ impl RecheckTask {
             gone_on: None,
             verified: None,
             on_farm: OnFarm::default(),
+            backlog: Backlog::of(history.iter().map(|it| (&*it.name, it.finding.seeds))),
+            is_part: false,
         })
+    }
+
+    /// The part of the recheck of `id` that runs these failures of an occurrence.
+    pub(super) fn part<Campaign>(
+        id: &FindingId,
+        of: &Occurrence<Campaign>,
+        failures: RecordedFailures,
+    ) -> RecheckTask {
+        RecheckTask {
+            finding: Finding { id: id.clone(), ..of.finding.clone() },
+            profile: of.profile.clone(),
+            sample: vec![failures],
+            seen_on: vec![(of.build_id.clone(), of.finding.seeds)],
+            gone_on: None,
+            verified: None,
+            on_farm: OnFarm::default(),
+            backlog: Backlog::default(),
+            is_part: true,
+        }
     }
 
     /// Takes its sample from these occurrences, the latest first. `with_plans` gives some of a
@@ -71,6 +99,13 @@ impl RecheckTask {
         mut with_plans: impl FnMut(Campaign, &[Seed]) -> Result<Vec<(Seed, Option<Plan>)>, E>,
     ) -> Result<(), E> {
         let (plans, mut bytes) = (self.choose_earlier_plans(history), 0);
+        let chosen = plans.iter().map(|&place| &history[place].finding).chain([&self.finding]);
+        let chosen = BTreeSet::from_iter(chosen.map(plan_id));
+        for occurrence in history {
+            if !occurrence.has_own_plan() || chosen.contains(&plan_id(&occurrence.finding)) {
+                self.backlog.cross_off(&occurrence.name, None);
+            }
+        }
         for (place, seeds) in choose_seeds(history).into_iter().enumerate() {
             let (occurrence, has_plan) = (&history[place], plans.contains(&place));
             let mut failures = match seeds.is_empty() {
@@ -88,27 +123,38 @@ impl RecheckTask {
     /// The places in `history` of its other shrunk plans. The oldest come first, since a later one may
     /// be of a commoner bug with the same symptom.
     fn choose_earlier_plans<Campaign>(&self, history: &[Occurrence<Campaign>]) -> BTreeSet<usize> {
-        // A recheck chooses what its runs report.
-        let id = |it: &Finding| run_id(&Plan { report: Reporting::default(), ..it.plan.clone() });
-        let (mut seen, mut bytes) = (BTreeSet::from([id(&self.finding)]), 0);
+        let (mut seen, mut bytes) = (BTreeSet::from([plan_id(&self.finding)]), 0);
         let is_wanted = |&place: &usize| {
             let finding = &history[place].finding;
             finding.shrunk
                 && !finding.ignored
-                && seen.insert(id(finding))
+                && seen.insert(plan_id(finding))
                 && has_room(&mut bytes, &finding.plan)
         };
         (0..history.len()).rev().filter(is_wanted).take(EARLIER_PLANS_MAX).collect()
     }
 
-    /// From now on only the shrunk plan is run, which costs little and shows if the bug comes back.
+    /// From now on only the shrunk plan and its variations are run, which show if the bug comes back.
     pub fn close(&mut self, fixed_on: BuildId, covered: Covered) {
         (self.sample, self.gone_on, self.verified) = (Vec::new(), Some(fixed_on), Some(covered));
+        self.backlog = Backlog::default();
+    }
+
+    /// Leaves half of its sample to the backlog.
+    pub fn halve_sample(&mut self) {
+        self.sample.retain_mut(|it| {
+            it.failures.truncate(it.failures.len() / 2);
+            if it.failures.is_empty() && it.plan.is_some() {
+                self.backlog.put_back_plan(&it.occurrence);
+            }
+            !it.failures.is_empty()
+        });
     }
 
     /// Takes in what another database has of the same finding. Each gets half of the sample, unless
     /// the other has no use for its own half.
     pub fn merge(&mut self, mut other: RecheckTask) {
+        self.backlog.merge(other.backlog);
         if rank(&other.finding) < rank(&self.finding) {
             std::mem::swap(&mut self.finding, &mut other.finding);
             std::mem::swap(&mut self.profile, &mut other.profile);
@@ -173,8 +219,17 @@ fn choose_seeds<Campaign>(history: &[Occurrence<Campaign>]) -> Vec<Vec<Seed>> {
 /// Whether a task that has so many `bytes` of plans takes this one, which is then counted.
 fn has_room(bytes: &mut usize, plan: &Plan) -> bool {
     let has_room = *bytes < PLAN_BYTES_MAX;
-    *bytes += serde_json::to_vec(plan).expect("a plan is plain data").len();
+    *bytes += size_of_plan(plan);
     has_room
+}
+
+pub(super) fn size_of_plan(plan: &Plan) -> usize {
+    serde_json::to_vec(plan).expect("a plan is plain data").len()
+}
+
+/// A recheck chooses what its runs report, so that does not tell two findings' plans apart.
+fn plan_id(finding: &Finding) -> Seed {
+    run_id(&Plan { report: Reporting::default(), ..finding.plan.clone() })
 }
 
 /// Keeps the first so many failures, and says how many there are.

@@ -29,7 +29,7 @@ impl State {
         }
         for recheck in &batch.rechecks {
             let row = (campaign, Json(&recheck.id), Json(recheck));
-            self.change("INSERT INTO rechecks VALUES (?, ?, ?) ON CONFLICT DO NOTHING", row)?;
+            self.change("INSERT OR REPLACE INTO rechecks VALUES (?, ?, ?)", row)?;
             // One of these may become a finding's example, which is replayed by its ID.
             for it in recheck.remaining.iter().filter(|it| it.seed == failure_id(&it.plan)) {
                 self.record_plan(campaign, it.seed, &it.plan)?;

@@ -13,6 +13,7 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail, ensure};
 use reprise_campaign::guided::CorpusFile;
+use reprise_campaign::recheck::LocalRechecker;
 use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
 };
@@ -308,6 +309,12 @@ fn submit<'a>(
         corpus,
         source,
     };
+    let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
+    let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
+    for task in &mut submission.rechecks {
+        let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
+        rechecker.run_what_a_farm_lacks(&farm.url, task)?;
+    }
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;
     farm.upload_earlier_builds(cx, &submission);

@@ -19,21 +19,24 @@ fn listed(workdir: &Workdir, id: &str) -> Value {
     list(&workdir.json(0, "findings")["findings"]).iter().find(|it| it["id"] == id).unwrap().clone()
 }
 
+/// A build that has the bug less often, and passes both this plan and seed 0.
+fn half_a_fix(workdir: &Workdir, plan: &str) -> String {
+    let halves = (7..20).map(|one_in| ALWAYS.replace("/1/", &format!("/{one_in}/")));
+    let passes = |words: String| workdir.run(&words).succeeded();
+    let mut halves = halves.map(|bug| workdir.plant("half", &[&bug]));
+    let is_lucky = |half: &String| {
+        passes(format!("replay 0 {half}")) && passes(format!("replay {plan} --build ./half"))
+    };
+    halves.find(is_lucky).unwrap()
+}
+
 #[test]
 fn a_few_failing_variations_are_a_finding_and_keep_the_old_one_from_being_gone() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[ALWAYS]);
     let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
     let (id, plan) = (first_id(&found), text(&found["findings"][0]["plan"]));
-    // Half a fix, under which the plan and the seed both pass.
-    let halves = (7..20).map(|one_in| ALWAYS.replace("/1/", &format!("/{one_in}/")));
-    let passes = |words: String| workdir.run(&words).succeeded();
-    let mut halves = halves.map(|bug| workdir.plant("half", &[&bug]));
-    let half = halves
-        .find(|half| {
-            passes(format!("replay 0 {half}")) && passes(format!("replay {plan} --build ./half"))
-        })
-        .unwrap();
+    let half = half_a_fix(&workdir, plan);
 
     let hunt = workdir.json(1, &format!("hunt {half} --seeds 0..1 -j1"));
     assert!(hunt["seeds_failed"] == 0 && hunt["rechecks"][0]["label"] != "gone", "{hunt:#}");
@@ -93,17 +96,52 @@ fn the_failures_of_every_campaign_are_run_again() {
 }
 
 #[test]
-fn a_hunt_runs_a_sample_and_a_failure_outside_it_keeps_the_finding_open() {
+fn a_failure_outside_the_sample_fails_the_hunt_and_keeps_the_finding_open() {
     let workdir = Workdir::new();
     let old = workdir.plant("old", &[ALWAYS]);
     let found = workdir.json(1, &format!("hunt {old} --seeds 0..2110 -j2"));
     let (id, sample) = (first_id(&found), list(&found["findings"][0]["sample"]));
     let last = (0..2_110).rfind(|seed| !sample.contains(&format!("{seed}").into())).unwrap();
     let rest = workdir.plant("rest", &[&only(&workdir, last)]);
-    let hunt = workdir.json(0, &format!("hunt {rest} --seeds 0..1 -j1"));
-    assert_eq!(hunt["rechecks"][0]["rerun"], 32);
+    let sound = workdir.json(0, &format!("hunt {} --seeds 0..1 -j2", workdir.plant("clean", &[])));
+    assert_eq!(sound["rechecks"][0]["rerun"], 2_110);
+    let hunt = workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"));
+    assert_eq!(hunt["findings"][0]["example_seed"], last.to_string());
     assert!(!verify(&workdir, &id, "rest"));
     assert_ne!(listed(&workdir, &id)["label"], "gone");
+}
+
+#[test]
+fn a_hunt_that_fails_anyway_runs_only_the_sample() {
+    let workdir = Workdir::new();
+    workdir.json(1, &format!("hunt {} --seeds 0..99 -j2", workdir.plant("old", &[ALWAYS])));
+    let new = workdir.plant("new", &[&only(&workdir, 100).replace("stale", "lost")]);
+    let hunt = workdir.json(1, &format!("hunt {new} --seeds 100..101 -j1"));
+    assert!(hunt["rechecks"][0]["rerun"] == 32 && hunt["error"].is_null(), "{hunt:#}");
+}
+
+/// Finds a bug that all of 20 seeds meet, and verifies its fix. Gives the finding.
+fn closed_finding(workdir: &Workdir) -> Value {
+    let (old, _) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2"))["findings"][0].take();
+    assert!(verify(workdir, text(&found["id"]), "clean"));
+    found
+}
+
+#[test]
+fn a_closed_bug_that_is_back_fails_a_hunt_though_its_shrunk_plan_passes() {
+    let workdir = Workdir::new();
+    let back = half_a_fix(&workdir, text(&closed_finding(&workdir)["plan"]));
+    assert_eq!(workdir.json(1, &format!("hunt {back} --seeds 0..1 -j1"))["seeds_failed"], 0);
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_hunt_passes_though_one_failure_of_a_closed_finding_is_back() {
+    let workdir = Workdir::new();
+    closed_finding(&workdir);
+    let back = workdir.plant("back", &[&only(&workdir, 15)]);
+    assert!(!workdir.run(&format!("hunt {back} --seeds 0..1 -j1")).succeeded(), "the hunt passed");
 }
 
 #[test]
@@ -201,6 +239,20 @@ fn no_fix_is_accepted_while_a_build_that_failed_is_missing() {
     workdir.plant("clean", &[]);
     let verified = workdir.json(3, &format!("verify {id} --build ./clean -j2 --seeds 0"));
     assert_eq!(verified["failures_not_rerun"], 3);
+}
+
+#[test]
+fn no_hunt_passes_while_a_build_that_failed_is_missing() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..20 -j2"));
+    std::fs::remove_file(workdir.path(".reprise/builds").join(text(&found["build_id"]))).unwrap();
+    let shift = "# draws a spare setting, which shifts the lot";
+    let rest = workdir.plant("rest", &[shift, &only(&workdir, 15)]);
+    let hunt = format!("hunt {rest} --seeds 0..1 -j1");
+    assert!(text(&workdir.json(2, &hunt)["error"]).contains("is missing"));
+    workdir.json(0, &format!("plan 0 {old}"));
+    workdir.json(1, &hunt);
 }
 
 #[test]
@@ -559,7 +611,7 @@ fn a_short_run_whose_plan_is_missing_is_not_rechecked_as_a_seed() {
     let old = workdir.plant("old", &[ALWAYS]);
     let id = first_id(&workdir.json(1, &format!("hunt {old} --guided --first -j1")));
     edit_results(&workdir, "DELETE FROM plans");
-    let hunt = workdir.json(0, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("clean", &[])));
+    let hunt = workdir.json(2, &format!("hunt {} --seeds 0..1 -j1", workdir.plant("clean", &[])));
     assert_eq!(hunt["rechecks"][0]["rerun"], 0);
     assert_ne!(listed(&workdir, &id)["label"], "gone");
 }

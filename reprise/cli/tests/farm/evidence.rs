@@ -7,6 +7,7 @@ use serde_json::Value;
 on_both_databases! {
     verify_runs_the_failures_of_every_campaign_on_the_farm,
     a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm,
+    a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm,
 }
 
 const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
@@ -58,6 +59,33 @@ fn a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm(clu
         let has_all = |it: &Value| it["rerun"] == 10 && it["passed"] == 9;
         assert!(list(&hunt["rechecks"]).iter().any(has_all), "{hunt:#}");
     }
+}
+
+/// The last of the first `seeds` that is not in the sample of a hunt's finding.
+fn outside_the_sample(hunt: &Value, seeds: u64) -> u64 {
+    let sample = list(&hunt["findings"][0]["sample"]);
+    (0..seeds).rfind(|seed| !sample.contains(&seed.to_string().into())).unwrap()
+}
+
+fn a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm(cluster: Cluster) {
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let found = cluster.json(1, &format!("hunt {old} --seeds 0..200"));
+    let sound = cluster.json(0, &format!("hunt {clean} --seeds 0..1 --state second"));
+    assert_eq!(sound["rechecks"][0]["rerun"], 200);
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 200));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 --state third"));
+}
+
+#[test]
+fn a_hunt_on_a_farm_passes_only_once_every_failure_of_its_state_directory_has_run() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..200 -j2"));
+    cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 200));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
 }
 
 #[test]

@@ -90,10 +90,7 @@ impl Submission {
     pub fn shorten_samples(&mut self) {
         let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
         while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
-            for task in self.rechecks.iter_mut().filter(|it| has_any(it)) {
-                task.sample.iter_mut().for_each(|it| it.failures.truncate(it.failures.len() / 2));
-                task.sample.retain(|it| !it.failures.is_empty());
-            }
+            self.rechecks.iter_mut().filter(|it| has_any(it)).for_each(RecheckTask::halve_sample);
         }
     }
 

@@ -8,7 +8,8 @@ mod results;
 
 pub(crate) use evidence::Case;
 pub(crate) use rechecks::{
-    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck, own_failures,
+    DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck, next_parts,
+    own_failures,
 };
 
 use crate::api::{FarmId, Status};

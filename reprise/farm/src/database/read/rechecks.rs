@@ -10,7 +10,7 @@ use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
 use crate::database::tracking::{Ancestry, fixes_on, verified_fix};
 use crate::database::{Error, Settings};
-use reprise_campaign::recheck::{Covered, Occurrence, OnFarm, Records};
+use reprise_campaign::recheck::{Backlog, Covered, Occurrence, OnFarm, Records};
 use reprise_campaign::{Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -170,6 +170,38 @@ pub(crate) fn later_recheck(
         task.finding.id = finding.clone();
     }
     Ok(Some(DueRecheck { seen_in, finding, task }))
+}
+
+/// Takes the next parts out of the backlog of a campaign's recheck.
+pub(crate) fn next_parts(
+    sql: &mut Sql,
+    catalog: &Catalog,
+    (recheck, seen_in): (&mut Recheck, FarmId),
+) -> Result<Vec<DueRecheck>, Error> {
+    let records = &mut FarmRecords { sql, catalog };
+    let parts = match recheck.next_parts(RECHECKS_AT_ONCE, records, named_occurrence) {
+        Ok(parts) => parts.into_iter().map(|it| Ok(Some(it))).collect(),
+        Err(error) => vec![Err(error)],
+    };
+    let tasks = parts.into_iter().filter_map(|part| for_workers(part).transpose());
+    tasks.map(|task| Ok(DueRecheck { seen_in, finding: recheck.id.clone(), task: task? })).collect()
+}
+
+fn named_occurrence(
+    records: &mut FarmRecords<'_>,
+    name: &str,
+) -> Result<Option<Occurrence<FarmId>>, Error> {
+    let (campaign_name, id) = name.split_once('/').unwrap_or_default();
+    let (Some(campaign), Ok(id)) = (FarmId::of_whole_name(campaign_name), id.parse()) else {
+        return Ok(None);
+    };
+    let Some(id) = present_name(records.sql, &id, campaign)? else { return Ok(None) };
+    let query = "SELECT campaign, summary FROM findings WHERE campaign = $1 AND id = $2";
+    let rows = records.sql.rows(query, values![campaign, &*id])?;
+    let mut briefs = records.briefs(rows)?;
+    // After a restore, the number may be another campaign's.
+    briefs.retain(|it| it.name.starts_with(campaign_name));
+    Ok(records.in_full(&briefs)?.pop())
 }
 
 /// A campaign renames a finding once it recognises it, and keeps the first name among its aliases.
@@ -332,7 +364,9 @@ fn task(
     let seen_on = own.occurrences.iter().map(|it| (it.build_id.clone(), it.summary.seeds));
     task.seen_on = seen_on.collect();
     let is_open = |it: &&Brief| closing.as_ref().is_none_or(|closing| !closing.covers(it));
-    let history = enough_for_a_sample(records, own.occurrences.iter().filter(is_open).collect())?;
+    let open = Vec::from_iter(own.occurrences.iter().filter(is_open));
+    task.backlog = Backlog::of(open.iter().map(|it| (&*it.name, it.summary.seeds)));
+    let history = enough_for_a_sample(records, open)?;
     task.take_sample(&history, |campaign, seeds| records.with_plans(campaign, seeds))?;
 
     let mut submitted = submitted.cloned();
@@ -341,7 +375,8 @@ fn task(
         // A worker has no use for what it covers.
         Some(Closing::ByOwner(build)) => (Some(build), Some(Covered::default())),
         Some(Closing::ByFarm(build, Covered(covered))) => {
-            if let Some(RecheckTask { sample, .. }) = &mut submitted {
+            if let Some(RecheckTask { sample, backlog, .. }) = &mut submitted {
+                backlog.retain(|name| !covered.contains_key(name));
                 sample.retain(|it| !covered.contains_key(&it.occurrence));
             }
             (Some(build), None)

@@ -3,22 +3,67 @@
 //! What a user's rechecks show is that user's own: it has no bearing on anybody else's.
 //!
 //! Scheduling reads every job, so only a few of a campaign's rechecks are jobs at a time. The others are
-//! on record as not run, which keeps it from passing until they have had their turns.
+//! on record as not run, which keeps it from passing until they have had their turns. A recheck that has
+//! run its sample may come back with a backlog, whose parts become jobs in the same way.
 
 use super::Transaction;
 use crate::api::FarmId;
 use crate::database::read::{self, DueRecheck, RECHECKS_AT_ONCE};
-use crate::database::sql::{Json, values};
+use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Job, JobKind, Progress};
 use crate::database::{Database, Error, tracking};
 use reprise_campaign::Recheck;
+use reprise_campaign::recheck::Backlog;
 use reprise_driver::triage::FindingId;
+use reprise_plan::Catalog;
 
 /// The error of a recheck that has no job yet. Its row is found by this text.
 const POSTPONED: &str = "its turn has not come";
 
+/// The next parts of a recheck's backlog.
+struct Parts {
+    seen_in: FarmId,
+    /// The backlog with them.
+    taken_from: Backlog,
+    /// The recheck without them.
+    rest: Recheck,
+    parts: Vec<DueRecheck>,
+}
+
+/// Matches the rechecks whose backlogs are due.
+fn with_backlog() -> String {
+    format!("%{}%", Backlog::DUE_IN_JSON)
+}
+
+/// Takes enough parts for one turn from a campaign's backlogs, or skips those if it fails anyway.
+fn next_parts(
+    sql: &mut Sql,
+    id: FarmId,
+    (progress, catalog): (&Progress, &Catalog),
+) -> Result<Vec<Parts>, Error> {
+    let has_failed = progress.seeds_failed > progress.seeds_ignored && progress.goal.base.is_none();
+    let query =
+        "SELECT seen_in, recheck FROM rechecks WHERE campaign = $1 AND recheck LIKE $2 LIMIT $3";
+    let due: Vec<(_, Json<Recheck>)> =
+        sql.rows(query, values![id, &*with_backlog(), RECHECKS_AT_ONCE])?;
+    let (mut all, mut count) = (Vec::new(), 0);
+    for (seen_in, Json(mut rest)) in due {
+        if count >= RECHECKS_AT_ONCE {
+            break;
+        }
+        let taken_from = rest.backlog.clone();
+        if has_failed {
+            rest.backlog.skip();
+        }
+        let parts = read::next_parts(sql, catalog, (&mut rest, seen_in))?;
+        count += parts.len();
+        all.push(Parts { seen_in, taken_from, rest, parts });
+    }
+    Ok(all)
+}
+
 impl Database {
-    /// Gives more jobs to the campaigns that have postponed rechecks. Call it a few times a second.
+    /// Gives more jobs to the campaigns that have postponed rechecks or backlogs. Call it a few times a second.
     pub fn queue_rechecks(&self) -> Result<(), Error> {
         let query = r#"SELECT campaign, state FROM progress WHERE open = 1
                        AND state NOT LIKE '%"rechecking":0,%'"#;
@@ -49,9 +94,13 @@ impl Database {
                     read::later_recheck(sql, (progress, &catalog), (finding.clone(), seen_in))?;
                 next.push((finding, due));
             }
-            Ok(Some(next))
+            let parts = match next.is_empty() {
+                true => next_parts(sql, id, (progress, &catalog))?,
+                false => Vec::new(),
+            };
+            Ok(Some((next, parts)))
         })?;
-        let Some(next) = next else { return Ok(()) };
+        let Some((next, parts)) = next else { return Ok(()) };
         self.transaction_on(&[id], |tx| {
             if !tx
                 .campaigns
@@ -68,8 +117,10 @@ impl Database {
                 (tx.sql.later::<FarmId>(take, values![id, postponed, &*finding]), due)
             };
             let next = Vec::from_iter(next.into_iter().map(take));
-            let query = "SELECT count(*) FROM rechecks WHERE campaign = $1 AND recheck LIKE $2";
-            let left: usize = tx.sql.one(query, values![id, postponed])?;
+            parts.into_iter().try_for_each(|parts| tx.add_parts(id, parts))?;
+            let query = "SELECT count(*) FROM rechecks
+                         WHERE campaign = $1 AND (recheck LIKE $2 OR recheck LIKE $3)";
+            let left: usize = tx.sql.one(query, values![id, postponed, &*with_backlog()])?;
             tx.campaigns.row(id).rechecking = left + tx.jobs.values().filter(is_recheck).count();
             for (taken, due) in next {
                 if !taken.rows()?.is_empty() {
@@ -102,6 +153,16 @@ impl Transaction<'_> {
         Ok(())
     }
 
+    fn add_parts(&mut self, campaign: FarmId, parts: Parts) -> Result<(), Error> {
+        let Parts { seen_in, taken_from, rest, parts } = parts;
+        // Another coordinator may have taken them meanwhile, or an earlier part may have failed.
+        let recorded = self.recorded_recheck(campaign, &rest.id)?;
+        let Some(recorded) = recorded.filter(|it| it.backlog == taken_from) else { return Ok(()) };
+        let error = recorded.error.or(rest.error);
+        self.save_recheck(campaign, seen_in, Recheck { backlog: rest.backlog, error, ..recorded });
+        self.add_rechecks(campaign, parts)
+    }
+
     /// Takes the result of a recheck's job.
     pub(super) fn end_recheck(
         &mut self,
@@ -113,30 +174,50 @@ impl Transaction<'_> {
         self.record_recheck(campaign, seen_in, recheck)
     }
 
-    /// Adds a recheck to whatever another attempt at it has shown, however late it comes.
+    /// Adds a recheck to whatever its other parts or attempts have shown, however late it comes.
     pub(super) fn record_recheck(
         &mut self,
         campaign: FarmId,
         seen_in: FarmId,
         recheck: &Recheck,
     ) -> Result<(), Error> {
-        let query = "SELECT recheck FROM rechecks WHERE campaign = $1 AND finding = $2";
-        let recorded = self.sql.maybe(query, values![campaign, &*recheck.id.0])?;
-        let recorded: Option<Recheck> = recorded.map(|Json(it)| it);
-        let merged = recorded.clone().map_or(recheck.clone(), |it| it.merged(recheck.clone()));
-        if recorded.as_ref() == Some(&merged) {
-            return Ok(());
+        let recorded = self.recorded_recheck(campaign, &recheck.id)?;
+        let merged = match recorded.clone() {
+            None => recheck.clone(),
+            Some(mut whole) if whole.backlog.has_parts() => {
+                whole.add_part(recheck.clone());
+                whole
+            }
+            Some(other) => other.merged(recheck.clone()),
+        };
+        if recorded.as_ref() != Some(&merged) {
+            let was_due = recorded.is_some_and(|it| it.backlog.is_due());
+            self.campaigns.row(campaign).rechecking +=
+                usize::from(merged.backlog.is_due() && !was_due);
+            self.save_recheck(campaign, seen_in, merged);
         }
+        Ok(())
+    }
+
+    fn recorded_recheck(
+        &mut self,
+        campaign: FarmId,
+        finding: &FindingId,
+    ) -> Result<Option<Recheck>, Error> {
+        let query = "SELECT recheck FROM rechecks WHERE campaign = $1 AND finding = $2";
+        Ok(self.sql.maybe(query, values![campaign, &*finding.0])?.map(|Json(it)| it))
+    }
+
+    fn save_recheck(&mut self, campaign: FarmId, seen_in: FarmId, recheck: Recheck) {
         let progress = self.campaigns.row(campaign);
         progress.rechecks += 1;
         progress.reopen(self.now);
         tracking::note_change(self.sql, campaign, false);
-        let still_fails = !merged.is_closed_by_user();
+        let still_fails = !recheck.is_closed_by_user();
         self.sql.change(
             "INSERT INTO rechecks VALUES ($1, $2, $3, $4, $5)
              ON CONFLICT (campaign, finding) DO UPDATE SET still_fails = $4, recheck = $5",
-            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(merged)],
+            values![campaign, &*recheck.id.0, seen_in, still_fails, Json(&recheck)],
         );
-        Ok(())
     }
 }

@@ -1,0 +1,115 @@
+//! Works off the backlogs of rechecks on this machine.
+
+use super::{Recheck, RecheckTask, RecordedFailures, Records};
+use crate::{Error, Goal, State};
+use reprise_driver::runner::{Build, BuildId, RunError, Runner};
+use reprise_plan::Plan;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Mutex;
+use std::time::Duration;
+
+/// Parts differ in length, so each core gets several at a time.
+const PARTS_PER_JOB: usize = 4;
+
+/// The builds that have failed the seeds of some tasks.
+pub(crate) struct EarlierBuilds(BTreeMap<BuildId, Build>);
+
+impl EarlierBuilds {
+    pub fn of(tasks: &[RecheckTask], find: &dyn Fn(&BuildId) -> Option<Build>) -> EarlierBuilds {
+        let ids = BTreeSet::from_iter(tasks.iter().flat_map(RecheckTask::builds_needed));
+        EarlierBuilds(ids.into_iter().filter_map(|id| Some((id.clone(), find(id)?))).collect())
+    }
+
+    /// Gives a task's seeds the plans that they had when they failed.
+    pub fn expand(&self, task: &mut RecheckTask) {
+        for failures in &mut task.sample {
+            if let Some(build) = failures.build_needed().and_then(|it| self.0.get(it)) {
+                let mut origin = Runner::new(build);
+                // A build that no longer runs is as good as missing.
+                let _ = failures.expand(|seed, profile| origin.expand(seed, profile));
+            }
+        }
+    }
+}
+
+/// Runs a state directory's recorded failures for one hunt.
+pub struct LocalRechecker<'a> {
+    /// That directory.
+    pub state: &'a State,
+    /// The hunt's goal.
+    pub goal: &'a Goal,
+    /// Its build.
+    pub build: &'a Build,
+    /// Gives the build of an earlier campaign, unless it is missing.
+    pub builds: &'a dyn Fn(&BuildId) -> Option<Build>,
+    /// The number of cores.
+    pub jobs: usize,
+}
+
+impl LocalRechecker<'_> {
+    /// Runs the next few parts of a recheck's backlog. `charge` is as for [`RecheckTask::run`].
+    pub(crate) fn advance(
+        &self,
+        recheck: &mut Recheck,
+        charge: &(impl Fn(Duration) -> bool + Sync),
+    ) -> Result<(), Error> {
+        let LocalRechecker { mut state, goal, build, builds, jobs } = *self;
+        let history = state.occurrences(&recheck.id)?;
+        let find = |_: &mut _, name: &str| Ok(history.iter().find(|it| it.name == name).cloned());
+        let parts = recheck.next_parts(PARTS_PER_JOB * jobs, &mut state, find)?;
+        let (threads, builds) = (jobs.min(parts.len()), EarlierBuilds::of(&parts, builds));
+        let parts = Mutex::new(parts.into_iter().enumerate());
+        let work = || -> Result<Vec<_>, RunError> {
+            let mut runner = Runner::new(build);
+            let run = |(place, mut part): (usize, RecheckTask)| {
+                builds.expand(&mut part);
+                Ok((place, part.run(goal, &mut runner, charge)?))
+            };
+            let next = || parts.lock().ok()?.next().filter(|_| charge(Duration::ZERO));
+            std::iter::from_fn(next).map(run).collect()
+        };
+        let results: Result<Vec<_>, _> = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..threads).map(|_| scope.spawn(work)));
+            threads.into_iter().map(|it| it.join().expect("it does not panic")).collect()
+        });
+        let in_order = BTreeMap::from_iter(results?.into_iter().flatten());
+        in_order.into_values().for_each(|part| recheck.add_part(part));
+        Ok(())
+    }
+
+    /// Prepares a task for the farm at `url`, which can work off only the failures of its own campaigns.
+    /// The others are run here, and those that still fail go first in the sample.
+    pub fn run_what_a_farm_lacks(&self, url: &str, task: &mut RecheckTask) -> Result<(), Error> {
+        if !task.backlog.is_due() {
+            return Ok(());
+        }
+        let mut history = { self.state }.occurrences(&task.finding.id)?;
+        history.retain(|it| {
+            self.state.origin(it.campaign).is_none_or(|it| it.url != url || it.displaced)
+        });
+        let lacked = BTreeSet::from_iter(history.iter().map(|it| &*it.name));
+        let mut here = task.clone();
+        here.backlog.retain(|name| lacked.contains(name));
+        if !here.backlog.is_due() {
+            return Ok(());
+        }
+        EarlierBuilds::of(std::slice::from_ref(&here), self.builds).expand(&mut here);
+        let mut recheck = here.run(self.goal, &mut Runner::new(self.build), |_| true)?;
+        while recheck.backlog.is_due() {
+            self.advance(&mut recheck, &|_| true)?;
+        }
+        if recheck.reproduced_as.is_some() {
+            return Ok(());
+        }
+        if recheck.error.is_none() && !recheck.fails(self.goal) {
+            task.backlog.retain(|name| !lacked.contains(name));
+        }
+        let failures = recheck.remaining.into_iter();
+        let failures = failures.map(|it| (it.seed, Some(Plan { recorded: None, ..it.plan })));
+        let (profile, failures) = (self.goal.profile.clone(), Vec::from_iter(failures));
+        if !failures.is_empty() {
+            task.sample.insert(0, RecordedFailures { profile, failures, ..Default::default() });
+        }
+        Ok(())
+    }
+}
