@@ -65,6 +65,8 @@ pub struct Code {
 pub struct Trial {
     /// The SDK assertions that they declared as probes, each with its file and line.
     pub probes: BTreeMap<String, (String, u32)>,
+    /// The other assertions that they declared, such as an `Unreachable`.
+    pub assertions: BTreeSet<String>,
     /// When each machine that printed a history began it.
     pub first_calls: BTreeMap<u8, Span>,
     /// Whether a final command printed one too.

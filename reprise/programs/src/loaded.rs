@@ -35,6 +35,7 @@ pub struct Loaded {
     /// In order of name.
     pub probes: Vec<Site>,
     pub required_probes: Vec<String>,
+    pub assertions: Vec<String>,
 }
 
 pub fn image(bundle: &Bundle, roots: Arc<dyn Roots>) -> Result<Image, PackError> {
@@ -96,6 +97,7 @@ pub fn load(bundle: Bundle, image: Image) {
         probes: description.trial.probes.iter().map(probe).collect(),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),
         required_probes: required.cloned().collect(),
+        assertions: description.trial.assertions.iter().cloned().collect(),
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");

@@ -17,6 +17,10 @@ pub fn catalog<S: System>() -> Catalog {
         "a system has at most 16 machines"
     );
     let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| String::from(name)));
+    let mut assertions = BTreeSet::from_iter(owned(&ASSERTIONS));
+    assertions.extend(machines.assertions.iter().cloned());
+    // An SDK declares an executable's `Always` as a probe too.
+    assertions.extend(machines.probes.iter().map(|it| it.name.into()));
     let catalog = Catalog {
         system: spec.name.into(),
         nodes: spec.nodes,
@@ -28,12 +32,7 @@ pub fn catalog<S: System>() -> Catalog {
             .iter()
             .map(|&(name, text)| (name.into(), text.into()))
             .collect(),
-        // An SDK declares an executable's `Always` as a probe too.
-        assertions: BTreeSet::from_iter(
-            owned(&ASSERTIONS).into_iter().chain(machines.probes.iter().map(|it| it.name.into())),
-        )
-        .into_iter()
-        .collect(),
+        assertions: assertions.into_iter().collect(),
         settings: all_settings(&spec),
         node_settings: owned(machines.node_settings),
         runbook: S::runbook()

@@ -4,7 +4,8 @@ use super::recorded_plans::RecordedPlans;
 use crate::Profile;
 use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::{
-    Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification, verify,
+    Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification,
+    deleted_check, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 
@@ -73,6 +74,15 @@ impl FixCheck<'_> {
                 seen.after.plan_failed |= failing == *plan;
                 let source = Source::Variation;
                 seen.counterexample = Some(Counterexample { plan: failing, failure, source });
+            }
+        }
+        if let (Verdict::Fixed, Some((before, old))) = (seen.verdict, before) {
+            let bug = if former.is_some() { former.cloned() } else { old.run(plan)?.failure };
+            let crash = bug.filter(|it| it.kind == FailureKind::Crash);
+            seen.unchecked_property =
+                crash.and_then(|it| deleted_check(&it, &before.sources(), &after.sources()));
+            if seen.unchecked_property.is_some() {
+                seen.verdict = Verdict::Inconclusive;
             }
         }
         let not_rerun = recorded.due().saturating_sub(seen.rerun) as u64;

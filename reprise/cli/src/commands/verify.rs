@@ -302,7 +302,7 @@ fn describe_gap(not_rerun: u64, only_on_farm: u64) -> String {
     if only_on_farm > 0 {
         return format!(
             "The bug does not show, but this state directory is not known to have {} that its \
-             farm has. Verify again with --farm.",
+             farm has. Verify again with --farm, and the farm that has them.",
             counted(only_on_farm, "recorded failure")
         );
     }
@@ -360,8 +360,8 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
             format!("{}. {}{remark}", show::headline(failure), failure.summary)
         }
         (None, _) if let Some(property) = &seen.unchecked_property => format!(
-            "Nothing fails, but this build no longer checks `{property}`. Verify the fix apart \
-             from the edit that removes or renames that property."
+            "Nothing fails, but this build no longer checks {property}. Verify the fix apart \
+             from the edit that removes or renames that."
         ),
         (None, _) if seen.was_stopped => {
             "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()

@@ -227,6 +227,23 @@ fn deleting_the_broken_assertion_is_no_fix() {
 }
 
 #[test]
+fn deleting_the_assert_that_panicked_is_no_fix() {
+    let workdir = Workdir::new();
+    let buggy = workdir.plant("buggy", &["# even lots panic at boot"]);
+    let found = workdir.json(1, &format!("hunt {buggy} --seeds 0..9 -j1"));
+    let verify = format!("verify {} -j2 --seeds 0", text(&found["findings"][0]["id"]));
+    workdir.plant("fixed", &[]);
+    // A build carries its source.
+    let (mut executable, check) =
+        (std::fs::read(workdir.path("fixed")).unwrap(), b"assert!(!panics");
+    let start = executable.windows(check.len()).rposition(|it| it == check).unwrap();
+    executable[start..][..2].copy_from_slice(b"//");
+    std::fs::write(workdir.path("unchecked"), executable).unwrap();
+    assert!(workdir.run(&format!("{verify} --build ./unchecked")).text(3).contains("`assert!`"));
+    workdir.json(0, &format!("{verify} --build ./fixed"));
+}
+
+#[test]
 fn a_crash_has_the_probes_that_its_handler_reached_after_its_process_had_ended() {
     let workdir = Workdir::new();
     let mut runner = runner(&workdir, "late", &["# aborts once it has exited"]);

@@ -50,6 +50,7 @@ pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
+pub use verify::deleted_check::deleted_check;
 pub use verify::origin::{Attribution, BugOrigin, Change};
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

@@ -71,10 +71,13 @@ pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
 /// Notes what a line from an SDK declares, if this is a trial.
 pub fn note_sdk_line(line: &str) {
     note(|trial| {
-        let probe = Assertion::parse(line).ok().filter(Assertion::is_probe);
-        trial
-            .probes
-            .extend(probe.map(|it| (it.message, (it.location.file, it.location.begin_line))));
+        match Assertion::parse(line) {
+            Ok(it) if it.is_probe() => {
+                trial.probes.insert(it.message, (it.location.file, it.location.begin_line));
+            }
+            Ok(it) if !it.hit => _ = trial.assertions.insert(it.message),
+            _ => {}
+        }
         trial.uses_sdk = true;
         trial.completed_setup |= completes_setup(line);
     });

@@ -109,6 +109,7 @@ impl System for Programs {
             probes: &loaded.probes,
             step_targets: &loaded.step_targets,
             required_probes: &loaded.required_probes,
+            assertions: &loaded.assertions,
         }
     }
 

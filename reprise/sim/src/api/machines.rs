@@ -34,6 +34,8 @@ pub struct Machines {
     pub probes: &'static [Site],
     /// The names of the probes that some run must hit for a hunt to pass.
     pub required_probes: &'static [String],
+    /// The names of the assertions that no macro marks, and that are not probes.
+    pub assertions: &'static [String],
     /// The steps of the runbook whose target must have a role, each with that role.
     pub step_targets: &'static [(String, String)],
 }

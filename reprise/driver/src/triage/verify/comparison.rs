@@ -264,7 +264,7 @@ impl<'a> Comparison<'a> {
             ]
         };
         let mut kinds = checks(self.before?).into_iter().zip(checks(self.after));
-        kinds.any(|(before, after)| before && !after).then(|| original.property.clone())
+        kinds.any(|(before, after)| before && !after).then(|| format!("`{}`", original.property))
     }
 
     /// Two bugs that break one property are told apart by a feature of the original which many of

@@ -11,6 +11,7 @@
 //! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
 
 mod comparison;
+pub(super) mod deleted_check;
 mod duel;
 mod extended;
 mod lenient;
@@ -44,7 +45,7 @@ pub struct Verification {
     pub verdict: Verdict,
     /// Whether it is known which bug is in question. If not, none can be shown to be fixed.
     pub is_identified: bool,
-    /// The property that the bug breaks, if the new build no longer checks it.
+    /// The property or assertion that the bug breaks, if the new build no longer checks it.
     pub unchecked_property: Option<String>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
