@@ -43,4 +43,4 @@ pub use report::{Coverage, HitCount, Report, Stat};
 pub use state::{Import, Origin, State, between_saves};
 pub use tally::{Count, GuidedTotals, Tally, Totals};
 pub use throttle::Throttle;
-pub use verdict::Verdict;
+pub use verdict::{Verdict, WorkDone};

@@ -1,10 +1,9 @@
 //! What a campaign has found and done, read from the database alone.
 
 use crate::{
-    Campaign, CampaignId, CampaignStatus, Count, Error, Finding, Goal, IgnoredFinding, Label,
-    Origin, Recheck, State, StoredFinding, Tally, Totals,
+    Campaign, CampaignId, CampaignStatus, Count, Error, Finding, IgnoredFinding, Label, Origin,
+    Recheck, State, StoredFinding, Tally, Totals,
 };
-use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FailureType;
 use reprise_plan::{Catalog, FaultKind, SiteInfo};
 use serde::Serialize;
@@ -80,36 +79,6 @@ pub struct HitCount {
 }
 
 impl Report {
-    /// Enough of a finished campaign in no state directory to tell its [shortfall](Report::shortfall).
-    pub fn without_findings(
-        build_id: BuildId,
-        catalog: Catalog,
-        goal: Goal,
-        totals: Totals,
-        rechecks: Vec<Recheck>,
-    ) -> Report {
-        Report {
-            coverage: Coverage::of(&catalog, &totals),
-            campaign: Campaign {
-                id: CampaignId(0),
-                build_id,
-                catalog,
-                goal,
-                started: 0,
-                finished: true,
-            },
-            status: CampaignStatus::Finished,
-            origin: None,
-            earlier_rounds: None,
-            totals,
-            findings: Vec::new(),
-            listed: Vec::new(),
-            rechecks,
-            earlier: Vec::new(),
-            stats: BTreeMap::new(),
-        }
-    }
-
     /// Reads a campaign's results.
     pub fn read(state: &State, id: CampaignId) -> Result<Report, Error> {
         // A copy is called finished after its results are stored, so this is read before them.

@@ -5,8 +5,7 @@
 //! runs decide that, and those include the rechecks with which it began.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Recheck, Report, Totals};
-use reprise_driver::triage::FindingId;
+use crate::{CampaignStatus, Finding, Goal, Recheck, Report, Totals};
 use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
@@ -61,95 +60,117 @@ impl Report {
     /// How the campaign has fallen short of its goal, if it has. A farm's word that it has finished
     /// is not enough.
     pub fn shortfall(&self) -> Option<String> {
-        let (goal, totals) = (&self.campaign.goal, &self.totals);
-        let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
-        let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
-        let has_found = self
-            .findings
-            .iter()
-            .any(|it| it.finding.counts() && goal.looks_for(&it.finding.recorded_type()));
         Some(match self.status {
             CampaignStatus::Running => "is still running".into(),
-            CampaignStatus::Stopped if totals.guided.has_too_many_failures() => {
+            CampaignStatus::Stopped if self.totals.guided.has_too_many_failures() => {
                 "was stopped by too many failures".into()
             }
             CampaignStatus::Stopped => {
                 let why = self.origin.as_ref().and_then(|origin| origin.why_stopped.clone());
                 why.unwrap_or_else(|| "was stopped early".into())
             }
-            CampaignStatus::Finished if goal.base.is_some() && self.earlier_rounds.is_none() => {
-                "is only a part of a comparison with a base; run `hunt --base` for the verdict"
-                    .into()
-            }
-            CampaignStatus::Finished if goal.first && has_found => return None,
-            CampaignStatus::Finished
-                if done == 0 && (goal.checks_seeds() || totals.guided.runs == 0) =>
-            {
-                "ended before any seed had a result".into()
-            }
-            CampaignStatus::Finished if !has_limit && done < goal.seeds.count() => {
-                let asked = counted(goal.seeds.count(), "seed");
-                format!("has results for only {} of its {asked}", grouped(done))
-            }
-            CampaignStatus::Finished if let Some(runs) = self.ended_by_ignored_failures() => {
-                format!(
-                    "has tested little, since an ignored failure ended {runs} before the final \
-                     checks; fix that first, or use a profile that avoids it"
-                )
-            }
-            CampaignStatus::Finished if let Some(names) = self.missed_assertions() => format!(
-                "had no run in which {names} was reached and true; hunt for longer, change the \
-                 workload, or exempt it with `may_not_reach`"
-            ),
-            CampaignStatus::Finished if let Some(name) = self.step_that_only_fails() => format!(
-                "had no run in which the step `{name}` succeeded, although it failed in several; \
-                 correct it, or exempt it with `may_not_reach`"
-            ),
             CampaignStatus::Finished => {
-                let is_ignored = |id: &FindingId| goal.ignore.iter().any(|it| it.id == *id);
-                let mut wanted = self.rechecks.iter().filter(|it| !is_ignored(&it.id));
-                let has_failed = self.findings.iter().any(|it| it.finding.counts());
-                wanted.find_map(|Recheck { id, error, backlog, .. }| {
-                    match (error, backlog.runs()) {
-                        (Some(why), _) => Some(format!("could not recheck {id}: {why}")),
-                        (None, runs) => (runs > 0 && !has_failed).then(|| {
-                            format!("has not run {} of {id}", counted(runs, "recorded failure"))
-                        }),
-                    }
-                })?
+                let findings = self.findings.iter().map(|it| &it.finding);
+                let done = WorkDone {
+                    goal: &self.campaign.goal,
+                    catalog: &self.campaign.catalog,
+                    totals: &self.totals,
+                    rechecks: &self.rechecks,
+                    counting: &Vec::from_iter(findings.filter(|it| it.counts())),
+                    is_compared: self.earlier_rounds.is_some(),
+                };
+                done.shortfall()?
             }
         })
     }
+}
 
-    /// Names the assertions that must be hit, and that no run has hit. A failure that counts may be
-    /// what kept the runs from them, so it is left to speak for itself.
-    fn missed_assertions(&self) -> Option<String> {
-        if self.findings.iter().any(|it| it.finding.counts()) {
+/// What a finished campaign has done, according to a state directory or a farm.
+pub struct WorkDone<'a> {
+    /// What it was asked.
+    pub goal: &'a Goal,
+    /// Its build's.
+    pub catalog: &'a Catalog,
+    /// Its sums.
+    pub totals: &'a Totals,
+    /// What became of earlier findings.
+    pub rechecks: &'a [Recheck],
+    /// Its findings that have no excuse.
+    pub counting: &'a [&'a Finding],
+    /// Whether its comparison with a base has been concluded.
+    pub is_compared: bool,
+}
+
+impl WorkDone<'_> {
+    /// How it falls short of the goal, if it does.
+    pub fn shortfall(&self) -> Option<String> {
+        let WorkDone { goal, totals, counting, .. } = *self;
+        let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
+        let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
+        Some(if goal.base.is_some() && !self.is_compared {
+            "is only a part of a comparison with a base; run `hunt --base` for the verdict".into()
+        } else if goal.first && counting.iter().any(|it| goal.looks_for(&it.recorded_type())) {
             return None;
-        }
-        let (catalog, totals) = (&self.campaign.catalog, &self.totals);
+        } else if done == 0 && (goal.checks_seeds() || totals.guided.runs == 0) {
+            "ended before any seed had a result".into()
+        } else if !has_limit && done < goal.seeds.count() {
+            let asked = counted(goal.seeds.count(), "seed");
+            format!("has results for only {} of its {asked}", grouped(done))
+        } else if counting.is_empty()
+            && let Some(untested) = self.untested()
+        {
+            // A failure that counts may be what kept the runs from it, and speaks for itself.
+            untested
+        } else {
+            let (id, why) =
+                self.wanted_rechecks().find_map(|it| Some((&it.id, it.error.as_ref()?)))?;
+            format!("could not recheck {id}: {why}")
+        })
+    }
+
+    /// What its runs have not got to.
+    fn untested(&self) -> Option<String> {
+        Some(if let Some(runs) = self.ended_by_ignored_failures() {
+            format!(
+                "has tested little, since an ignored failure ended {runs} before the final \
+                 checks; fix that first, or use a profile that avoids it"
+            )
+        } else if let Some(names) = self.missed_assertions() {
+            format!(
+                "had no run in which {names} was reached and true; hunt for longer, change the \
+                 workload, or exempt it with `may_not_reach`"
+            )
+        } else if let Some(name) = self.step_that_only_fails() {
+            format!(
+                "had no run in which the step `{name}` succeeded, although it failed in several; \
+                 correct it, or exempt it with `may_not_reach`"
+            )
+        } else {
+            let Recheck { id, backlog, .. } =
+                self.wanted_rechecks().find(|it| it.backlog.runs() > 0)?;
+            format!("has not run {} of {id}", counted(backlog.runs(), "recorded failure"))
+        })
+    }
+
+    fn wanted_rechecks(&self) -> impl Iterator<Item = &Recheck> {
+        self.rechecks.iter().filter(|it| self.goal.ignore.iter().all(|ignored| ignored.id != it.id))
+    }
+
+    /// Names the assertions that must be hit, and that no run has hit.
+    fn missed_assertions(&self) -> Option<String> {
+        let WorkDone { catalog, totals, .. } = self;
         let declared = (catalog.probes.iter().enumerate())
             .filter(|(_, probe)| catalog.required_probes.contains(&probe.name))
             .map(|(index, probe)| (probe.name.as_str(), totals.probes.get(index)));
         let late = (totals.stats.iter())
             .filter_map(|(name, hits)| Some((name.strip_prefix(Catalog::LATE_PROBE)?, Some(hits))));
-        let (missed, hit): (Vec<_>, Vec<_>) =
-            declared.chain(late).partition(|(_, hits)| hits.is_none_or(|it| it.total == 0));
-        // A search for the first failure asks for no coverage, but it must have checked something.
-        // A hunt with a base stops at its first finding whatever the user asked, so it is not excused.
-        // See journal/unreached-assertions.md.
-        if self.campaign.goal.first && self.campaign.goal.base.is_none() && !hit.is_empty() {
-            return None;
-        }
-        let names: Vec<String> = missed.iter().map(|(name, _)| format!("`{name}`")).collect();
+        let missed = declared.chain(late).filter(|(_, hits)| hits.is_none_or(|it| it.total == 0));
+        let names = Vec::from_iter(missed.map(|(name, _)| format!("`{name}`")));
         (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
     }
 
     /// Names a step of the runbook that keeps failing, so that what follows it has not been tested.
     fn step_that_only_fails(&self) -> Option<&str> {
-        if self.findings.iter().any(|it| it.finding.counts()) {
-            return None;
-        }
         let stats = &self.totals.stats;
         stats.iter().find_map(|(statistic, runs)| {
             let name = statistic.strip_prefix(Catalog::FAILED_STEP)?;
@@ -162,10 +183,7 @@ impl Report {
     /// the runs, if nearly all of one kind ended so. Short runs cannot stand in for reference seeds,
     /// since they may be over before the failure is due.
     fn ended_by_ignored_failures(&self) -> Option<String> {
-        let Totals { seeds_cut_short, seeds_checked, guided, .. } = self.totals;
-        if self.findings.iter().any(|it| it.finding.counts()) {
-            return None;
-        }
+        let Totals { seeds_cut_short, seeds_checked, guided, .. } = *self.totals;
         let kinds = [
             (seeds_cut_short, seeds_checked, "seed"),
             (guided.cut_short, guided.runs, "short run"),

@@ -65,11 +65,12 @@ fn an_assertion_that_only_a_fault_brings_to_light_must_be_hit_too() {
 }
 
 #[test]
-fn only_a_search_for_the_first_failure_is_content_with_one_assertion_of_two() {
+fn a_search_for_the_first_failure_must_hit_every_assertion_too() {
     let [declared, met] = [false, true].map(|it| line("always", true, it, it));
     let (first, other) = (format!("{HUNT} --first"), met.replace("it adds up", "another"));
     run(&system("", &declared, &other), 2, HUNT);
-    let hunt = run(&system("", &declared, &other), 0, &first);
+    run(&system("", &declared, &other), 2, &first);
+    let hunt = run(&system("may_not_reach = [\"it adds up\"]", &declared, &other), 0, &first);
     assert_eq!(hunt["never_fired"]["probes"], json!(["it adds up"]));
     run(&system("", &declared, ":"), 2, &first);
 }
@@ -88,6 +89,19 @@ fn junit_and_a_farm_agree_on_whether_an_assertion_was_hit() {
         for report in ["here.xml", "there.xml"].map(|it| workdir.read(it)) {
             let has_error = report.contains("errors=\"1\"") && report.contains("it adds up");
             assert_eq!(has_error, status == 2, "{report}");
+        }
+    }
+}
+
+#[test]
+fn deleting_a_broken_assertion_that_need_not_be_hit_is_no_fix() {
+    for kind in ["reachability", "always"] {
+        let [declared, broken] = [false, true].map(|hit| line(kind, false, hit, false));
+        let buggy = system("", &declared, &broken);
+        let id = run(&buggy, 1, HUNT)["findings"][0]["id"].take();
+        for (first, status) in [(":", 3), (&declared, 0)] {
+            buggy.write("reprise.toml", &system("", first, ":").read("reprise.toml"));
+            run(&buggy, status, &format!("verify {} --seeds 0 --jobs 2", text(&id)));
         }
     }
 }

@@ -214,11 +214,30 @@ fn a_postponed_recheck_is_made_although_its_finding_has_been_renamed(database: T
     assert_eq!(rechecks(&farm, id, |it| it.error.is_none()), 2 * OPEN);
 }
 
-/// A long list of findings is written a page at a time, so one that moves is missing for a moment.
 fn a_hunt_does_not_pass_if_the_finding_of_a_postponed_recheck_is_missing(database: TestDatabase) {
     let (mut farm, mut workers) = with_open_findings(database);
     let id = hunt(&farm, "edited", |_| {});
     farm.database.execute("DELETE FROM findings WHERE id = (SELECT min(finding) FROM rechecks)");
     assert!(!farm.finish(id, &mut workers).passed);
     assert_eq!(rechecks(&farm, id, |it| it.error.is_some()), 1);
+}
+
+/// A long list is written a page at a time, and a new finding may push an old one onto the next page.
+#[test]
+fn a_finding_that_moves_to_another_page_is_on_record_throughout() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    farm.database.execute(
+        "CREATE TABLE deleted (id TEXT);
+         CREATE TRIGGER noting AFTER DELETE ON findings BEGIN INSERT INTO deleted VALUES (old.id); END",
+    );
+    let id = farm.submit_with("ann", "0..1200", |it| it.goal.shrink = false);
+    let mut workers = fake_workers(1, |seed| Some(format!("symptom {:04}", 1200 - seed.0)));
+    while farm.status(id).seeds_checked < 600 {
+        workers[0].work(100);
+        farm.talk(&mut workers[0]);
+    }
+    farm.grouper.step().unwrap();
+    assert!((501..1200).contains(&farm.status(id).findings));
+    assert_eq!(farm.finish(id, &mut workers).findings, 1200);
+    assert_eq!(farm.database.text("SELECT CAST(count(*) AS TEXT) FROM deleted"), "0");
 }

@@ -45,7 +45,7 @@ impl Database {
                 Compared::Finding(finding) => {
                     let mut findings = listed(tx.sql, id)?;
                     keep_comparisons(std::slice::from_ref(finding), &mut findings);
-                    replace_findings(tx, id, (0, &findings), isize::MAX as usize);
+                    replace_findings(tx, id, (0, &findings));
                     let progress = tx.campaigns.row(id);
                     progress.has_passed &= !finding.counts();
                     progress.findings = findings.len();

@@ -6,7 +6,7 @@ use crate::database::sql::{Json, Packed, values};
 use crate::database::state::{JobKind, is_unfinished_run};
 use crate::database::transaction::Transaction;
 use crate::database::{Error, compaction, read, tracking};
-use reprise_campaign::{Finding, Report};
+use reprise_campaign::{Finding, WorkDone};
 use reprise_plan::{Plan, Seed};
 
 /// A page takes some hundreds of kilobytes.
@@ -15,6 +15,8 @@ const DIAGRAMS_MAX: usize = 32;
 const FINAL_DIAGRAMS_MAX: usize = 300;
 /// Findings are written under the lock, so no more than this in one transaction.
 const PAGE: usize = 500;
+/// The place of the findings that a page has displaced.
+const LAST_PLACE: usize = i32::MAX as usize;
 
 /// The place of a finding, and those from there on.
 type Page<'a> = (usize, &'a [(Finding, Vec<Seed>)]);
@@ -52,7 +54,7 @@ pub(super) fn publish_page(tx: &mut Transaction<'_>, grouper: u64, id: FarmId, p
     if is_claimed_by(tx, grouper, id) {
         let claim = tx.campaigns.row(id).claim.as_mut().expect("it is claimed");
         claim.until = claim.until.max(tx.now + CLAIM_LIFE);
-        replace_findings(tx, id, page, page.0 + PAGE);
+        write_page(tx, id, page);
     }
 }
 
@@ -76,7 +78,7 @@ pub(super) fn publish(
     }
     let Some(findings) = conclusion.findings else { return Ok(()) };
     let last = last_page(findings.len());
-    replace_findings(tx, id, (last, &findings[last..]), isize::MAX as usize);
+    replace_findings(tx, id, (last, &findings[last..]));
     tracking::note_change(tx.sql, id, is_final || snapshot.progress.rechecking == 0);
     let progress = tx.campaigns.row(id);
     progress.findings = findings.len();
@@ -113,9 +115,10 @@ fn has_reached_its_goal(tx: &mut Transaction<'_>, id: FarmId) -> Result<bool, Er
     let rechecks = tx.sql.later("SELECT recheck FROM rechecks WHERE campaign = $1", values![id]);
     let totals = read::tally(tx.sql, id)?.totals;
     let (Json(catalog), Json(goal)) = asked.one()?;
-    let rechecks = rechecks.rows()?.into_iter().map(|Json(it)| it).collect();
-    let report = Report::without_findings(progress.build.clone(), catalog, goal, totals, rechecks);
-    Ok(report.shortfall().is_none())
+    let rechecks = &Vec::from_iter(rechecks.rows()?.into_iter().map(|Json(it)| it));
+    let (goal, catalog, totals) = (&goal, &catalog, &totals);
+    let done = WorkDone { goal, catalog, totals, rechecks, counting: &[], is_compared: false };
+    Ok(done.shortfall().is_none())
 }
 
 /// Ends a campaign whose failures cannot be grouped. They stay on record.
@@ -146,16 +149,21 @@ fn drop_unwanted_diagrams(tx: &mut Transaction<'_>, id: FarmId, findings: &[(Fin
     );
 }
 
-/// Puts a page where the findings from its place to `until` were.
-pub(super) fn replace_findings(
-    tx: &mut Transaction<'_>,
-    campaign: FarmId,
-    (from, page): Page<'_>,
-    until: usize,
-) {
+/// Writes the last page of a list.
+pub(super) fn replace_findings(tx: &mut Transaction<'_>, campaign: FarmId, page: Page<'_>) {
+    write_page(tx, campaign, page);
+    let delete = "DELETE FROM findings WHERE campaign = $1 AND place >= $2";
+    tx.sql.change(delete, values![campaign, page.0 + page.1.len()]);
+}
+
+/// Puts a page in its place. The findings that were there may belong on a later one, and no reader must
+/// miss them meanwhile, so they move to the end of the list.
+fn write_page(tx: &mut Transaction<'_>, campaign: FarmId, (from, page): Page<'_>) {
     let progress = &tx.campaigns[&campaign];
-    let delete = "DELETE FROM findings WHERE campaign = $1 AND place >= $2 AND place < $3";
-    tx.sql.change(delete, values![campaign, from, until]);
+    tx.sql.change(
+        "UPDATE findings SET place = $4 WHERE campaign = $1 AND place >= $2 AND place < $3",
+        values![campaign, from, from + page.len(), LAST_PLACE],
+    );
     for (place, (finding, seeds)) in (from..).zip(page) {
         let summary = FindingSummary::of(finding, finding.label, campaign);
         tx.sql.change(
