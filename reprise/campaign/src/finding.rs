@@ -145,6 +145,8 @@ pub struct StoredFinding {
 /// What naming needs to know of a finding that an earlier campaign had.
 #[derive(Clone, Debug)]
 pub struct EarlierFinding {
+    /// Whether its campaign was the same user's.
+    pub is_own: bool,
     /// Its name.
     pub id: FindingId,
     /// Its symptom.

@@ -68,7 +68,9 @@ enum Attempt {
 
 impl Grouping {
     /// No failures yet. `earlier` are the findings of this system's other campaigns, latest first.
-    pub fn new(build: BuildId, goal: &Goal, earlier: Vec<EarlierFinding>) -> Grouping {
+    pub fn new(build: BuildId, goal: &Goal, mut earlier: Vec<EarlierFinding>) -> Grouping {
+        // A colleague's name for a bug is taken only if the user has none.
+        earlier.sort_by_key(|it| !it.is_own);
         Grouping {
             build,
             goal: goal.clone(),
@@ -190,13 +192,15 @@ impl Grouping {
         alike.find_map(|it| Some((it.seed, it.shrunk.as_deref()?, true)))
     }
 
-    /// The earlier findings whose bugs still fail in this way. The oldest is first, since a later one
-    /// may have been set apart from it.
+    /// The earlier findings whose bugs still fail in this way. The one that this user met first is
+    /// first, since a later one may have been set apart from it.
     fn reproduced(&self, failure_type: &FailureType) -> Vec<&FindingId> {
         let rechecks = self.rechecks.values();
         let alike = rechecks.filter(|it| it.reproduced_as.as_ref() == Some(failure_type));
         let mut ids = Vec::from_iter(alike.map(|it| &it.id));
-        ids.sort_by_key(|&id| Reverse(self.earlier.iter().rposition(|it| it.id == *id)));
+        ids.sort_by_key(|&id| {
+            Reverse(self.earlier.iter().rposition(|it| it.is_own && it.id == *id))
+        });
         ids
     }
 

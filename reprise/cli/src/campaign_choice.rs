@@ -20,7 +20,7 @@ impl CampaignChoice {
     /// Finds the campaign. A farm's is copied first, as it now stands.
     pub fn get(&self, cx: &Context, state: &State) -> Result<Campaign> {
         match (self.farm.connect()?, self.campaign.as_deref()) {
-            (Some(farm), name) => farm.copy(cx, state, &farm.campaign(name)?, &[]),
+            (Some(farm), name) => farm.copy(cx, state, &farm.campaign(cx, name)?, &[]),
             (None, Some(name)) => find_local(cx, state, name),
             (None, None) => state.campaigns()?.into_iter().next().with_context(|| {
                 let directory = state.directory().display();

@@ -18,7 +18,7 @@ pub struct AllEvidence<'a> {
     farm: Option<FarmRecords<'a>>,
     /// What the farm has beyond that.
     remote: Evidence<FarmId>,
-    /// How many more failures a farm is known to have, if none was asked.
+    /// How many more failures a farm is known to have had.
     pub only_on_farm: u64,
 }
 
@@ -35,10 +35,15 @@ impl<'a> AllEvidence<'a> {
         all.local = Evidence::read(&mut state, &stored.finding.id)?;
         all.local.0.iter().try_for_each(|exhibit| check_plans(state, exhibit))?;
         let catalog = state.campaign(stored.campaign)?.catalog;
-        all.only_on_farm = state.failures_only_on_farm(&all.local, &catalog)?;
         if let Some(farm) = farm.filter(|farm| all.should_ask(farm, stored)) {
-            all.add(FarmRecords::new(farm, catalog))?;
+            all.add(FarmRecords::new(farm, catalog.clone()))?;
         }
+        let mut at_hand = Covered::default();
+        all.remote.occurrences().for_each(|it| at_hand.add_under_every_name(it));
+        // The farm that was asked may be another, or have been restored.
+        let lacking = state.failures_only_on_farm(&all.local, &catalog, at_hand)?;
+        all.only_on_farm =
+            if all.farm.is_some() { lacking.named_failures() } else { lacking.failures() };
         Ok(all)
     }
 
@@ -58,7 +63,6 @@ impl<'a> AllEvidence<'a> {
             for exhibit in Evidence::read(&mut farm, id)?.0 {
                 let Occurrence { name, finding, .. } = &exhibit.occurrence;
                 asked.insert(finding.id.clone());
-                self.only_on_farm = 0;
                 if !known.includes(name, finding.seeds) {
                     known.add([&exhibit.occurrence]);
                     self.remote.0.push(exhibit);

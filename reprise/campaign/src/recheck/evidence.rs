@@ -108,6 +108,14 @@ impl Covered {
         self.0.get(occurrence).is_some_and(|&covered| covered >= failures)
     }
 
+    /// Includes an occurrence, also under the names that it had before its finding was recognised.
+    pub fn add_under_every_name<Campaign>(&mut self, occurrence: &Occurrence<Campaign>) {
+        let Occurrence { name, finding, .. } = occurrence;
+        let campaign = name.split('/').next().unwrap_or_default();
+        let ids = finding.aliases.iter().chain([&finding.id]);
+        self.0.extend(ids.map(|id| (occurrence_name(campaign, id), finding.seeds)));
+    }
+
     /// Includes these occurrences too.
     pub fn add<'a, Campaign: 'a>(
         &mut self,

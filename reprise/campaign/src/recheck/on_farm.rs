@@ -26,7 +26,12 @@ impl OnFarm {
 
     /// How many there are.
     pub fn failures(&self) -> u64 {
-        self.beyond(&Covered::default())
+        self.named_failures().saturating_add(self.earlier)
+    }
+
+    /// How many of them it can tell from any others.
+    pub fn named_failures(&self) -> u64 {
+        self.named.values().copied().fold(0, u64::saturating_add)
     }
 
     /// Takes in what another recheck tells.
@@ -38,11 +43,12 @@ impl OnFarm {
         }
     }
 
-    /// How many are not known to be among these.
-    pub fn beyond(&self, Covered(known): &Covered) -> u64 {
-        let lacking =
-            self.named.iter().map(|(name, it)| it.saturating_sub(*known.get(name).unwrap_or(&0)));
-        lacking.fold(self.earlier, u64::saturating_add)
+    /// Those that are not known to be among these.
+    pub fn beyond(mut self, Covered(known): &Covered) -> OnFarm {
+        for (name, failures) in &mut self.named {
+            *failures = failures.saturating_sub(*known.get(name).unwrap_or(&0));
+        }
+        self
     }
 }
 
@@ -51,5 +57,8 @@ fn no_surplus_makes_up_for_failures_that_are_missing_or_have_no_name() {
     let names = Vec::from_iter((0..NAMES_MAX + 2).map(|it| it.to_string()));
     let on_farm = OnFarm::of(names.iter().map(|it| (&**it, 3)));
     let known = Covered(names[1..NAMES_MAX].iter().map(|it| (it.clone(), 9)).collect());
-    assert_eq!((on_farm.failures(), on_farm.beyond(&known)), (3 * names.len() as u64, 9));
+    assert_eq!(
+        (on_farm.failures(), on_farm.beyond(&known).failures()),
+        (3 * names.len() as u64, 9)
+    );
 }

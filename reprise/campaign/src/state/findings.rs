@@ -83,6 +83,7 @@ impl State {
                      ORDER BY campaign DESC, length(seeds) DESC";
         self.rows(query, (campaign.id, &campaign.catalog.system), |row| {
             Ok(EarlierFinding {
+                is_own: true,
                 id: json(row, 0)?,
                 failure_type: json(row, 1)?,
                 build_id: json(row, 2)?,

@@ -111,19 +111,21 @@ impl State {
         }))
     }
 
-    /// How many failures of a finding a farm has recorded of which no copy is known to be here. The
-    /// rechecks in the copies of its system's hunts tell that, whether those passed or not.
+    /// The failures of a finding on a farm that are neither copied here nor `at_hand`.
+    /// The rechecks in the copies of its system's hunts tell that, whether those passed or not.
     pub fn failures_only_on_farm(
         &self,
         evidence: &Evidence<CampaignId>,
         catalog: &Catalog,
-    ) -> Result<u64, Error> {
-        let (mut ids, mut copied, mut records) = (BTreeSet::new(), Covered::default(), self);
-        for Occurrence { campaign, finding, .. } in evidence.occurrences() {
-            let names = finding.aliases.iter().chain([&finding.id]);
-            ids.extend(names.clone().cloned());
-            let Some(origin) = self.origin(*campaign) else { continue };
-            copied.0.extend(names.map(|id| (occurrence_name(&origin.name, id), finding.seeds)));
+        at_hand: Covered,
+    ) -> Result<OnFarm, Error> {
+        let (mut ids, mut copied, mut records) = (BTreeSet::new(), at_hand, self);
+        for occurrence @ Occurrence { campaign, finding, .. } in evidence.occurrences() {
+            ids.extend(finding.aliases.iter().chain([&finding.id]).cloned());
+            if self.origin(*campaign).is_none() {
+                continue;
+            }
+            copied.add_under_every_name(occurrence);
             let rechecks = records.failed_rechecks(*campaign)?.into_iter();
             ids.extend(rechecks.filter(|it| it.has_remained_as(finding)).map(|it| it.id));
         }

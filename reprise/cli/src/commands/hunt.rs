@@ -151,7 +151,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                     "note: --corpus is ignored, since only the hunt that submits a campaign uses it",
                 );
             }
-            let status = farm.campaign(name.as_deref())?;
+            let status = farm.campaign(cx, name.as_deref())?;
             return summary(
                 Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?,
             );
@@ -322,6 +322,7 @@ fn submit<'a>(
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
+    farm.remember_name(cx, &status);
     Ok((follower, status))
 }
 

@@ -54,8 +54,12 @@ impl Farm {
     /// Waits out an outage from the first request on, if the farm has answered this state directory
     /// before.
     pub fn remembered_by(self, cx: &Context) -> Farm {
+        Farm { answered: Some(self.file_in(cx)), ..self }
+    }
+
+    fn file_in(&self, cx: &Context) -> PathBuf {
         let name = format!("{:016x}", xxhash_rust::xxh3::xxh3_64(self.url.as_bytes()));
-        Farm { answered: Some(cx.directory().join("farms").join(name)), ..self }
+        cx.directory().join("farms").join(name)
     }
 
     fn has_answered(&self) -> bool {
@@ -182,7 +186,7 @@ impl Farm {
     }
 
     /// The campaign with this name, or else the latest that this user has submitted.
-    pub fn campaign(&self, name: Option<&str>) -> Result<Status> {
+    pub fn campaign(&self, cx: &Context, name: Option<&str>) -> Result<Status> {
         let Some(name) = name else {
             let latest = self.ask(Client::own_latest_campaign)?;
             return latest
@@ -191,7 +195,26 @@ impl Farm {
         let id = name.parse()?;
         let status = self.ask(|client| client.status(id))?;
         status.check_name(name).map_err(anyhow::Error::msg)?;
+        let submitted = std::fs::read_to_string(self.name_file(cx, &status)).unwrap_or_default();
+        ensure!(
+            submitted.is_empty() || [name, &submitted].contains(&&*status.name()),
+            "{name} was {submitted} when this state directory submitted it, but is now {}, as after \
+             a restore of the farm; give the whole name",
+            status.name()
+        );
         Ok(status)
+    }
+
+    /// Notes which campaign a short name means here, since a restored farm gives numbers out again.
+    pub fn remember_name(&self, cx: &Context, status: &Status) {
+        let (file, name) = (self.name_file(cx, status), status.name());
+        if let Err(error) = reprise_driver::file::replace(&file, name.as_bytes()) {
+            note(format_args!("note: use the whole name {name}, which cannot be saved: {error}"));
+        }
+    }
+
+    fn name_file(&self, cx: &Context, status: &Status) -> PathBuf {
+        self.file_in(cx).with_extension("names").join(status.id.to_string())
     }
 
     /// Copies a campaign into the state directory, with the build that its findings need. The copy

@@ -106,7 +106,8 @@ fn a_failure_outside_the_sample_fails_the_hunt_and_keeps_the_finding_open() {
     let sound = workdir.json(0, &format!("hunt {} --seeds 0..1 -j2", workdir.plant("clean", &[])));
     assert_eq!(sound["rechecks"][0]["rerun"], 2_110);
     let hunt = workdir.json(1, &format!("hunt {rest} --seeds 0..1 -j1"));
-    assert_eq!(hunt["findings"][0]["example_seed"], last.to_string());
+    let example = text(&hunt["findings"][0]["example_seed"]).parse().unwrap();
+    assert_eq!(workdir.lot(example), workdir.lot(last));
     assert!(!verify(&workdir, &id, "rest"));
     assert_ne!(listed(&workdir, &id)["label"], "gone");
 }

@@ -156,8 +156,12 @@ impl Reply {
         json
     }
 
+    pub fn status(&self) -> i32 {
+        self.0.status.code().unwrap_or(-1)
+    }
+
     pub fn succeeded(&self) -> bool {
-        self.0.status.success()
+        self.status() == 0
     }
 
     pub fn errors(&self) -> String {

@@ -181,3 +181,35 @@ fn failures_that_only_another_branch_can_run_stay_open_there_and_do_not_block_a_
     cluster.json(1, &format!("hunt {old} --seeds 0..1"));
     assert_eq!(judge(&cluster, topic, &clean), ["gone", "known"]);
 }
+
+#[test]
+fn another_farm_that_has_the_finding_does_not_make_up_for_missing_failures() {
+    let (cluster, other) = (Cluster::on_sqlite(), Cluster::on_sqlite());
+    let _workers = [cluster.work("east"), other.work("west")];
+    let [old, _] = [&cluster, &other].map(|it| it.workdir.plant("old", &[ALWAYS]));
+    cluster.json(1, &format!("hunt {old} --seeds 10..20 --state ci"));
+    let [id, _] =
+        [&cluster, &other].map(|it| first_id(&it.json(1, &format!("hunt {old} --seeds 0..2"))));
+    cluster.workdir.plant("clean", &[]);
+    cluster.workdir.write("token", &other.token);
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    let elsewhere = format!("{verify} --farm {} --token-file token", other.url);
+    assert_eq!(cluster.workdir.json(3, &elsewhere)["failures_not_rerun"], 10);
+    cluster.json(0, &verify);
+}
+
+#[test]
+fn two_bugs_with_one_symptom_take_the_name_of_the_one_that_the_user_met_first() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let bugs = [
+        "0..5000/1/fresh_reads/stale/A cached reply was trusted.",
+        "5000..10000/1/fresh_reads/stale/Recovery skipped one segment.",
+    ];
+    let hunt = |name, bugs| format!("hunt {} --seeds 0..9", workdir.plant(name, bugs));
+    let (bob, bobs) = (cluster.make_token("colleague", "user"), hunt("second", &bugs[1..]));
+    cluster.start_as(&bob, &format!("{bobs} --state bob")).finish().json(1);
+    let first = first_id(&cluster.json(1, &hunt("first", &bugs[..1])));
+    assert_ne!(first_id(&cluster.json(1, &bobs)), first);
+    assert_eq!(first_id(&cluster.json(1, &hunt("both", &bugs))), first);
+}

@@ -28,6 +28,7 @@ mod outages;
 mod restoring;
 mod sandbox;
 mod security;
+mod sequences;
 mod spool;
 mod troubles;
 #[path = "../driver/workdir.rs"]

@@ -60,3 +60,21 @@ mod slow {
         cluster.json(0, "farm audit");
     }
 }
+
+#[test]
+fn a_short_name_does_not_give_the_verdict_of_a_namesake_after_a_restore() {
+    let mut cluster = crate::cluster::Cluster::on_sqlite();
+    let record = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    record.execute("VACUUM INTO ?", [cluster.workdir.path("backup.sqlite").to_str()]).unwrap();
+    cluster.detach("--build BUGGY --seeds 0..100");
+    cluster.json(0, "report farm-1");
+    (cluster.coordinator, cluster.database) = (None, "backup.sqlite".into());
+    cluster.serve_again();
+    let _worker = cluster.work("east");
+    let other = cluster.json(0, "hunt --build CLEAN --seeds 0..1 --state other");
+    cluster.json(0, "hunt --resume farm-1 --state other");
+    for command in ["hunt --resume farm-1", "report 1", "farm cancel farm-1"] {
+        assert!(cluster.json(2, command)["error"].to_string().contains("whole name"));
+    }
+    cluster.json(0, &format!("hunt --resume {}", crate::workdir::text(&other["campaign"])));
+}

@@ -2,7 +2,7 @@
 
 use crate::farm::{Farm, FarmChoice};
 use crate::show::{Table, grouped};
-use crate::{Answer, Exit};
+use crate::{Answer, Context, Exit};
 use console::style;
 use reprise_farm::api::{Client, Error, FarmId, Status};
 use serde_json::json;
@@ -17,11 +17,11 @@ pub struct Args {
     farm: FarmChoice,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Answer> {
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let farm = args.farm.require()?;
     let campaigns: Vec<_> = match &args.campaigns[..] {
         [] => listed_or_failed(&farm)?,
-        names => names.iter().map(|it| farm.campaign(Some(it))).collect::<Result<_, _>>()?,
+        names => names.iter().map(|it| farm.campaign(cx, Some(it))).collect::<Result<_, _>>()?,
     };
     let mut table = Table::new(["campaign", "", ">passed", ">failed", ">leased", ">not issued"]);
     let (mut audits, mut problems) = (Vec::new(), Vec::new());

@@ -3,7 +3,7 @@
 use crate::farm::FarmChoice;
 use crate::show::counted;
 use crate::show::farm::campaign_json;
-use crate::{Answer, Exit};
+use crate::{Answer, Context, Exit};
 use reprise_farm::api::Ending;
 
 #[derive(clap::Args)]
@@ -14,9 +14,9 @@ pub struct Args {
     farm: FarmChoice,
 }
 
-pub fn run(args: Args) -> anyhow::Result<Answer> {
+pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     let farm = args.farm.require()?;
-    let id = farm.campaign(Some(&args.campaign))?.id;
+    let id = farm.campaign(cx, Some(&args.campaign))?.id;
     let status = farm.ask(|client| client.cancel(id))?;
     let what = match status.ending {
         Some(Ending::Cancelled) => "is cancelled",

@@ -47,14 +47,14 @@ impl Command {
             Command::Serve(args) => serve::run(cx, args),
             Command::Work(args) => work::run(cx, args),
             Command::Status(args) => status::run(args),
-            Command::Cancel(args) => cancel::run(args),
+            Command::Cancel(args) => cancel::run(cx, args),
             Command::Unfollow(args) => unfollow::run(args),
             Command::Assign(it) => {
                 finding::change(it.finding, Assign(it.owner.unwrap_or_default()))
             }
             Command::Mute(it) => finding::change(it.finding, Mute(Some(it.until))),
             Command::Unmute(args) => finding::change(args, Mute(None)),
-            Command::Audit(args) => audit::run(args),
+            Command::Audit(args) => audit::run(cx, args),
             Command::Token(args) => token::run(cx, args),
         }
     }

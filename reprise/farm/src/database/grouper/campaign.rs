@@ -213,14 +213,16 @@ impl CampaignGrouper {
 
 /// What earlier campaigns found in this system, the latest first.
 fn earlier_findings(sql: &mut Sql, snapshot: &Snapshot) -> Result<Vec<EarlierFinding>, Error> {
-    let rows: Vec<(String, Json<FailureType>, String)> = sql.rows(
-        "SELECT findings.id, failure_type, build FROM findings JOIN campaigns ON campaigns.id = campaign
+    let rows: Vec<(String, Json<FailureType>, String, String)> = sql.rows(
+        "SELECT findings.id, failure_type, build, owner
+         FROM findings JOIN campaigns ON campaigns.id = campaign
          WHERE findings.system = $1 AND campaign < $2 ORDER BY campaign DESC LIMIT 5000",
         values![&*snapshot.progress.system, snapshot.id],
     )?;
-    let earlier = |(id, Json(failure_type), build): (_, _, String)| {
+    let earlier = |(id, Json(failure_type), build, owner): (_, _, String, String)| {
         let build_id = build.parse().map_err(|_| Error::Inconsistent(format!("build {build}")))?;
-        Ok(EarlierFinding { id: FindingId(id), failure_type, build_id })
+        let is_own = owner == snapshot.progress.owner;
+        Ok(EarlierFinding { is_own, id: FindingId(id), failure_type, build_id })
     };
     rows.into_iter().map(earlier).collect()
 }
