@@ -27,6 +27,7 @@ submits the local tasks with the campaign. Whatever fails becomes a finding, and
 An open finding costs every hunt up to about 9 core-seconds, by those limits, until somebody verifies its fix. Before, that ended by itself at `gone`.
 A second bug that is in none of the 32 sampled failures now waits for `verify` or for the search.
 The variations of a closed finding are not run, so a bug that comes back after an edit may wait for the search too.
+Both were false passes, and [have since been changed](bugs/kt-17-failure-outside-the-sample.md).
 
 ## Any number of open findings
 

@@ -21,4 +21,4 @@ with a program that holds the assertions of three workloads and runs one.
 | No pass only if none is reached | One trivial assertion would hide all the others. |
 | **The first, except that a `--first` hunt needs only one** | Chosen, as the narrowest that meets both. |
 
-So a `--first` hunt can pass with an assertion unreached. It lists those, and the manual says so.
+So a `--first` hunt could pass with an assertion unreached. That was a false pass, and [the first rule has replaced it](bugs/kt-4-first-needs-one-assertion.md).

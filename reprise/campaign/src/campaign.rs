@@ -151,6 +151,10 @@ pub struct Goal {
     /// Findings whose failures are counted, but end no search. The profile names them too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<IgnoredFinding>,
+    /// Findings that the user would ignore, but that this build does not show. Their failures count, and
+    /// it only does not matter if some cannot be run.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub waived: Vec<FindingId>,
     /// The bugs that the system declares. Those that it still has are in `ignore` too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub declared: Vec<Declaration>,
@@ -201,6 +205,7 @@ impl Goal {
             limits_shrinking: false,
             ignore: Vec::new(),
             declared: Vec::new(),
+            waived: Vec::new(),
             ignored_by_profile: Vec::new(),
             reference_report: Reporting::default(),
             own_report_lists: BTreeSet::new(),
@@ -225,6 +230,11 @@ impl Goal {
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
         self.ignore.iter().any(|finding| finding.matches(failure_type))
             || self.profile_ignores(failure_type)
+    }
+
+    /// Whether it can pass only after a whole recheck of this finding.
+    pub fn demands_recheck(&self, id: &FindingId) -> bool {
+        self.ignore.iter().all(|it| it.id != *id) && !self.waived.contains(id)
     }
 
     /// The declaration of the bug that has this finding, if it is declared.

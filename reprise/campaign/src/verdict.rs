@@ -153,7 +153,7 @@ impl WorkDone<'_> {
     }
 
     fn wanted_rechecks(&self) -> impl Iterator<Item = &Recheck> {
-        self.rechecks.iter().filter(|it| self.goal.ignore.iter().all(|ignored| ignored.id != it.id))
+        self.rechecks.iter().filter(|it| self.goal.demands_recheck(&it.id))
     }
 
     /// Names the assertions that must be hit, and that no run has hit.

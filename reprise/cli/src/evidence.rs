@@ -86,12 +86,14 @@ impl<'a> AllEvidence<'a> {
         let own = self.local.occurrences().find(|it| it.campaign == subject.campaign);
         let here = own.and_then(|it| farm.place(&it.name));
         let mut runners = builds.map(Runner::new);
-        let elsewhere = self.remote.occurrences().filter(|it| farm.place(&it.name) != here);
-        let refused = elsewhere.filter(|Occurrence { profile, .. }| {
+        let local = self.local.occurrences().map(|it| (&it.name, &it.profile));
+        let all = local.chain(self.remote.occurrences().map(|it| (&it.name, &it.profile)));
+        let elsewhere = all.filter(|(name, _)| farm.place(name).is_some_and(|it| Some(it) != here));
+        let refused = elsewhere.filter(|(_, profile)| {
             let mut plans = runners.iter_mut().map(|it| it.expand(Seed(0), Profile::text(profile)));
             plans.all(|it| matches!(it, Err(RunError::Invalid(_))))
         });
-        refused.map(|it| it.name.clone()).collect()
+        refused.map(|(name, _)| name.clone()).collect()
     }
 
     /// What a verdict of `fixed` covers.

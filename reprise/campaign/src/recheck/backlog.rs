@@ -1,7 +1,7 @@
 //! The recorded failures that a recheck has yet to run. A hunt passes only once there are none.
 //!
 //! A recheck begins with a sample, which usually shows a bug that is still there. What that leaves is
-//! handed out in *parts*, which any core can run. See journal/bugs/KT-17-failure-outside-the-sample.md.
+//! handed out in *parts*, which any core can run. See journal/bugs/kt-17-failure-outside-the-sample.md.
 
 use super::evidence::{Occurrence, Records, run_id};
 use super::task::{PLAN_BYTES_MAX, size_of_plan};

@@ -33,6 +33,10 @@ pub fn occurrence_name(campaign: &str, finding: &FindingId) -> String {
     format!("{campaign}/{finding}")
 }
 
+pub(super) fn campaign_name(occurrence: &str) -> &str {
+    occurrence.split('/').next().unwrap_or_default()
+}
+
 impl<Campaign> Occurrence<Campaign> {
     /// Whether its plan is another than that of one of its failures.
     pub(super) fn has_own_plan(&self) -> bool {
@@ -111,9 +115,8 @@ impl Covered {
     /// Includes an occurrence, also under the names that it had before its finding was recognised.
     pub fn add_under_every_name<Campaign>(&mut self, occurrence: &Occurrence<Campaign>) {
         let Occurrence { name, finding, .. } = occurrence;
-        let campaign = name.split('/').next().unwrap_or_default();
         let ids = finding.aliases.iter().chain([&finding.id]);
-        self.0.extend(ids.map(|id| (occurrence_name(campaign, id), finding.seeds)));
+        self.0.extend(ids.map(|id| (occurrence_name(campaign_name(name), id), finding.seeds)));
     }
 
     /// Includes these occurrences too.

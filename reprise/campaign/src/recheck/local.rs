@@ -1,5 +1,6 @@
 //! Works off the backlogs of rechecks on this machine.
 
+use super::evidence::campaign_name;
 use super::{Recheck, RecheckTask, RecordedFailures, Records};
 use crate::{Error, Goal, State};
 use reprise_driver::runner::{Build, BuildId, RunError, Runner};
@@ -55,7 +56,10 @@ impl LocalRechecker<'_> {
     ) -> Result<(), Error> {
         let LocalRechecker { mut state, goal, build, builds, jobs } = *self;
         let history = state.occurrences(&recheck.id)?;
-        let find = |_: &mut _, name: &str| Ok(history.iter().find(|it| it.name == name).cloned());
+        // A hunt that is still running may have renamed its finding.
+        let find = |_: &mut _, name: &str| {
+            Ok(history.iter().find(|it| campaign_name(&it.name) == campaign_name(name)).cloned())
+        };
         let parts = recheck.next_parts(PARTS_PER_JOB * jobs, &mut state, find)?;
         let (threads, builds) = (jobs.min(parts.len()), EarlierBuilds::of(&parts, builds));
         let parts = Mutex::new(parts.into_iter().enumerate());

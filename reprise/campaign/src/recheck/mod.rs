@@ -221,6 +221,9 @@ impl Recheck {
                 parts.push(format!("{variations} failed as {}", name(failure)));
             }
         }
+        if self.backlog.runs() > 0 {
+            parts.push(format!("{} more not run", grouped(self.backlog.runs())));
+        }
         if self.refused > 0 {
             parts.push(format!("this build refuses {} of its plans", grouped(self.refused)));
         }

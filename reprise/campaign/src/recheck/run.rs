@@ -76,7 +76,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let (RecheckTask { finding, profile, .. }, goal) = (self.task, self.goal);
         let mut is_there = self.run_its_plans()? || self.run_variations()?;
         // Those of an ignored finding may be where a second bug has been hiding.
-        if !is_there || goal.ignore.iter().any(|it| it.id == finding.id) {
+        let is_ignored = goal.ignore.iter().any(|it| it.id == finding.id);
+        if !is_there || is_ignored {
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
             is_there |= self.run_sample()? && !finding.variations.is_decisive();
         }
@@ -84,6 +85,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         self.recheck.gone_on.take_if(|_| is_there);
         // More failures would tell nothing of a bug that is still there, or that this hunt is not about.
         if self.recheck.reproduced_as.is_some()
+            || is_ignored
+            || goal.profile_ignores(&finding.failure_type)
             || self.is_set_aside(profile)
             || !goal.selects(&finding.failure)
         {
@@ -162,7 +165,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
                 Some(missing) if task.is_part => {
                     self.recheck.error = Some(format!(
                         "only build {} knows the plans of the seeds that failed in {occurrence}, \
-                         and it is missing or does not run; make it again, or use another --state",
+                         and it is missing or does not run; make it again, or --ignore the finding",
                         missing.short()
                     ));
                 }

@@ -353,6 +353,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
     add_declared_bugs(&mut goal, &build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
+    let named = to_ignore.into_iter().map(|it| it.finding.id);
+    goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }

@@ -97,6 +97,19 @@ fn other_words_are_another_bug_and_a_hunt_says_when_it_had_only_words_to_go_by()
 }
 
 #[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_ignoring_a_bug_with_no_fault_and_no_probe_hides_another_in_the_same_words() {
+    let workdir = Workdir::new();
+    let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
+    let hunt = |name, bugs| format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, bugs));
+    let (one, other) = ([known], known.replace("0..5000", "5000..10000"));
+    let (id, two) =
+        (workdir.json(1, &hunt("one", &one))["findings"][0]["id"].take(), [known, &other]);
+    let both = workdir.run(&format!("{} --ignore {}", hunt("two", &two), text(&id)));
+    assert!(!both.succeeded(), "the hunt passed");
+}
+
+#[test]
 fn a_bug_that_several_families_of_fault_reach_is_ignored_whole() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);

@@ -252,8 +252,10 @@ fn no_hunt_passes_while_a_build_that_failed_is_missing() {
     let rest = workdir.plant("rest", &[shift, &only(&workdir, 15)]);
     let hunt = format!("hunt {rest} --seeds 0..1 -j1");
     assert!(text(&workdir.json(2, &hunt)["error"]).contains("is missing"));
+    let ignoring = format!("{hunt} --ignore {}", first_id(&found));
+    workdir.json(0, &ignoring);
     workdir.json(0, &format!("plan 0 {old}"));
-    workdir.json(1, &hunt);
+    workdir.json(1, &ignoring);
 }
 
 #[test]

@@ -118,3 +118,44 @@ fn a_probe_counts_if_the_run_fails_straight_after_it() {
     let ignored = ignored(&with_a_twin("['forgets']", "0"));
     assert!(ignored.contains(&true), "the declaration excuses nothing");
 }
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_declaration_with_no_probe_excuses_a_twin() {
+    let hunt = with_a_twin("[]", "0.01");
+    let build = run(&hunt, 0, "build")["build_id"].take();
+    let words = format!("hunt --seeds 0..16 --jobs 1 --no-shrink --build {}", text(&build));
+    assert!(!hunt.run(&words).succeeded(), "the hunt passed");
+}
+
+#[test]
+fn ignoring_a_bug_that_needs_no_fault_does_not_hide_one_that_misses_its_probe() {
+    let script = r#"say() {
+            printf '{"antithesis_assert": {"assert_type": "%s", "message": "%s", "must_hit": true, "hit": %s, "condition": %s}}\n' \
+                "$@" >>$ANTITHESIS_SDK_LOCAL_OUTPUT
+        }
+        say sometimes forgets false false; say always remembers true true
+        case $1$((SRANDOM % 4)) in
+            10) say sometimes forgets true true; say always remembers true false;;
+            TWIN) say always remembers true false;;
+        esac
+        exec sleep 999"#;
+    let description = "tools = ['/usr/bin/sleep']
+        settings.bug = { default = 0, range = [0, 1], percent = 100 }
+        [[node]]
+        program = '/bin/bash'
+        args = ['/node.sh', '{bug}']
+        [read_only]
+        '/node.sh' = 'node.sh'
+        [profile]
+        duration = '1s'
+        only_faults = ['partition']";
+    let workdir = Workdir::new();
+    workdir.write("node.sh", script);
+    workdir.write("reprise.toml", description);
+    let hunt = format!("{HUNT} --ignore {}", text(&run(&workdir, 1, HUNT)["findings"][0]["id"]));
+    assert_eq!(run(&workdir, 0, &hunt)["ignored_undecided"], 0);
+    workdir.write("node.sh", &script.replace("TWIN", "11"));
+    let twin = run(&workdir, 1, &hunt)["findings"][0].take();
+    assert!(text(&twin["set_apart"]).contains("forgets"), "{twin:#}");
+}

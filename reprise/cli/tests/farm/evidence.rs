@@ -138,6 +138,9 @@ fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run(
 
     hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
+    cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
+    cluster.json(1, &hunt);
+    assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6, "with a copy of his campaign");
     // Here it is the edit that makes the build refuse them.
     cluster.json(3, &format!("{verify} --before ./topic"));
     hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
@@ -212,4 +215,15 @@ fn two_bugs_with_one_symptom_take_the_name_of_the_one_that_the_user_met_first() 
     let first = first_id(&cluster.json(1, &hunt("first", &bugs[..1])));
     assert_ne!(first_id(&cluster.json(1, &bobs)), first);
     assert_eq!(first_id(&cluster.json(1, &hunt("both", &bugs))), first);
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_hunt_passes_though_a_colleagues_failure_still_fails() {
+    let cluster = Cluster::on_sqlite();
+    let (_worker, bob) = (cluster.work("east"), cluster.make_token("colleague", "user"));
+    let old = cluster.workdir.plant("old", &[ALWAYS]);
+    cluster.start_as(&bob, &format!("hunt {old} --seeds 15..16 --state bob")).finish().json(1);
+    let hunt = cluster.run(&format!("hunt {} --seeds 0..1", partial_fix(&cluster, 15)));
+    assert!(!hunt.succeeded(), "the hunt passed");
 }

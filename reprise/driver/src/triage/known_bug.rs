@@ -23,6 +23,8 @@ use std::fmt;
 
 /// A check that puts data in its words may have any number of wordings.
 const WORDINGS_MAX: usize = 8;
+/// Fewer passing runs may all miss a probe by chance.
+const PASSING_MIN: usize = 8;
 /// Another kind of fault is tried on so many plans, or for about a second's events.
 const STAND_IN_PLANS: usize = 16;
 const STAND_IN_LUCKS: u64 = 32;
@@ -110,13 +112,20 @@ impl KnownBug {
             && are_probes_known(&usual)
         {
             let common = failing.iter().map(|it| probes(catalog, &it.run)).reduce(|a, b| &a & &b);
-            bug.probes = &common.unwrap_or_default() - &probes(catalog, &usual);
+            bug.probes = common.unwrap_or_default();
+            // If that run fails too, only enough passing ones can show which probes are the bug's.
+            let needs_no_fault = has_symptom(&usual, &failure_type) && passing.len() >= PASSING_MIN;
+            if !needs_no_fault {
+                bug.probes = &bug.probes - &probes(catalog, &usual);
+            }
             // Those that passing runs reach too belong to the faults, and would outvote the bug's own.
             let passing = Vec::from_iter(passing.iter().map(|it| probes(catalog, &it.run)));
             let is_telling = |probe: &String| {
                 2 * passing.iter().filter(|it| it.contains(probe)).count() < passing.len()
             };
-            if bug.probes.iter().any(is_telling) {
+            if needs_no_fault {
+                bug.probes.retain(|probe| passing.iter().all(|it| !it.contains(probe)));
+            } else if bug.probes.iter().any(is_telling) {
                 bug.probes.retain(is_telling);
             }
         }

@@ -1,5 +1,6 @@
 //! The evidence that the farm has of a finding.
 
+use super::results::guided_plans;
 use super::{catalog, tally};
 use crate::api::{FarmId, FindingSummary, is_shallow, whole_name};
 use crate::database::grouper::from_gaps;
@@ -135,10 +136,7 @@ impl Records for FarmRecords<'_> {
         campaign: FarmId,
         seeds: &[Seed],
     ) -> Result<Vec<(Seed, Option<Plan>)>, Error> {
-        let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-        let keys = Vec::from_iter(seeds.iter().map(|seed| seed.0.cast_signed()));
-        let rows: Vec<(Seed, Json<Plan>)> = self.sql.rows(query, values![keys, campaign])?;
-        let mut plans = BTreeMap::from_iter(rows.into_iter().map(|(seed, Json(it))| (seed, it)));
+        let mut plans = guided_plans(self.sql, campaign, seeds.iter().copied())?;
         Ok(seeds.iter().map(|seed| (*seed, plans.remove(seed))).collect())
     }
 }

@@ -87,7 +87,7 @@ impl Database {
             let query = "SELECT recheck FROM rechecks WHERE campaign = $1";
             let rechecks = sql.rows(query, values![id])?.into_iter().map(|Json(it)| it).collect();
             let checked = listed(&accounted(sql, id)?.0.into_iter().collect());
-            let examples = findings.iter().map(|(it, _)| it.example_seed.0.cast_signed()).collect();
+            let examples = findings.iter().map(|(it, _)| it.example_seed);
             let plans = guided_plans(sql, id, examples)?;
             let query = "SELECT count(*) FROM closed_leases WHERE campaign = $1 AND awaited > 0";
             let silent_leases = sql.one(query, values![id])?;
@@ -134,14 +134,15 @@ impl Database {
     }
 }
 
-/// The plans of the short runs among `examples`.
-fn guided_plans(
+/// The plans of the short runs among these failures.
+pub(super) fn guided_plans(
     sql: &mut Sql,
     id: FarmId,
-    examples: Vec<i64>,
+    failures: impl Iterator<Item = Seed>,
 ) -> Result<BTreeMap<Seed, Plan>, Error> {
     let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
-    let rows = sql.rows(query, values![examples, id])?;
+    let keys = Vec::from_iter(failures.map(|it| it.0.cast_signed()));
+    let rows = sql.rows(query, values![keys, id])?;
     Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
 }
 
