@@ -15,4 +15,7 @@
 The narrowest probe reports the planted bug, but also a third of the clean store's declared failures. None of 20 pairs of limits did better.
 The clean store's rule is itself near its limit in those runs, so the way on is to have it drop erratic links sooner, and then take that probe.
 
+**A third failed attempt** used an experiment in place of a probe. If the declared bug were only a limit that is just missed, a stricter `slow_ms` would cure it, and not the planted bug, which ignores that setting.
+It cures neither. With 25, 12 and 5 ms alike, the planted plan failed under 12 of 12 lucks, and the declared one under 11 of 12.
+
 **Test.** `no_declaration_excuses_a_slow_link_that_stays_if_its_delay_is_erratic`, in `reprise/cli/tests/driver/zoo.rs`, is expected to fail.
