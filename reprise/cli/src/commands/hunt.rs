@@ -13,6 +13,7 @@ use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail, ensure};
 use reprise_campaign::guided::CorpusFile;
+use reprise_campaign::recheck::LocalRechecker;
 use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
 };
@@ -150,7 +151,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                     "note: --corpus is ignored, since only the hunt that submits a campaign uses it",
                 );
             }
-            let status = farm.campaign(name.as_deref())?;
+            let status = farm.campaign(cx, name.as_deref())?;
             return summary(
                 Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?,
             );
@@ -308,6 +309,12 @@ fn submit<'a>(
         corpus,
         source,
     };
+    let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
+    let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
+    for task in &mut submission.rechecks {
+        let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
+        rechecker.run_what_a_farm_lacks(&farm.url, task)?;
+    }
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;
     farm.upload_earlier_builds(cx, &submission);
@@ -315,6 +322,7 @@ fn submit<'a>(
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
+    farm.remember_name(cx, &status);
     Ok((follower, status))
 }
 
@@ -345,6 +353,8 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
     add_declared_bugs(&mut goal, &build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
+    let named = to_ignore.into_iter().map(|it| it.finding.id);
+    goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }
