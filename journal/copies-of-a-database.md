@@ -20,7 +20,7 @@ A stamp that a database does not know was left by a copy, after the two parted. 
 Both sides follow the same rule, nothing is latched, and the operator does nothing.
 
 **The cost** is that each restore leaves the chunks of its day in the store for good, and that two copies which both keep running delete next to nothing.
-A copy is noticed by a stamp that is left after the backup: at the next campaign, or within a minute. A farm that is stopped sooner has nothing that the backup lacks but that last minute.
+At first a copy was noticed only by a stamp that was left after the backup. We thought that a farm which stops sooner has nothing that the backup lacks. But the copy can stop needing a build that the original still needs: see [tops-3](bugs/tops-3-copy-deletes-a-stopped-farms-builds.md).
 
 ## The corpus
 

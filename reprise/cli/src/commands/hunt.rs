@@ -175,6 +175,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     if let Some(source) = &mut source {
         source.is_modified |= now != Some(brief(source));
         source.is_standing = args.follow;
+        SourceChoice::add_tip(source, &args.build)?;
     }
     if let Some(farm) = farm.as_ref().filter(|_| args.detach || args.background) {
         let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog), source)?;

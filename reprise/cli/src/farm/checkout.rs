@@ -1,15 +1,23 @@
 //! What git and CI say of a checkout. An error of git's is never taken for an answer.
 
 use anyhow::{Context, Result, bail};
+use nix::sys::signal::{Signal, killpg};
+use nix::unistd::Pid;
 use reprise_farm::api::{Commit, Source};
 use std::collections::BTreeMap;
+use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::Command;
-use std::time::SystemTime;
+use std::process::{Command, Stdio};
+use std::time::{Duration, SystemTime};
 
-/// Where CI names its job's branch, since it may check out none, and that branch's commit.
-const CI_VARIABLES: [(&str, &str); 2] =
-    [("GITHUB_REF_NAME", "GITHUB_SHA"), ("CI_COMMIT_BRANCH", "CI_COMMIT_SHA")];
+/// Where CI names its job's branch, since it may check out none, that branch's commit, its repository,
+/// and what has started the job.
+const CI_VARIABLES: [[&str; 4]; 2] = [
+    ["GITHUB_REF_NAME", "GITHUB_SHA", "GITHUB_REPOSITORY", "GITHUB_EVENT_NAME"],
+    ["CI_COMMIT_BRANCH", "CI_COMMIT_SHA", "CI_PROJECT_PATH", "CI_PIPELINE_SOURCE"],
+];
+/// How long a remote has to answer.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 /// A directory that may be in a repository.
 #[derive(Clone, Copy)]
@@ -58,6 +66,29 @@ impl Checkout<'_> {
         Ok(all)
     }
 
+    /// The commit that the remote's branch is at just now, if it tells without a question to the user.
+    pub fn tip(self, branch: &str) -> Option<String> {
+        let Shared::At(name, _) = self.shared(branch).ok()? else {
+            return self.tip_on("origin", branch);
+        };
+        self.tip_on(remote_of(&name, branch)?, branch)
+    }
+
+    fn tip_on(self, remote: &str, branch: &str) -> Option<String> {
+        let name = format!("refs/heads/{branch}");
+        let mut git = self.command(&["ls-remote", "--heads", "--", remote, &name]);
+        git.envs([("GIT_TERMINAL_PROMPT", "0"), ("GCM_INTERACTIVE", "never")]);
+        git.envs([("SSH_ASKPASS", "false"), ("SSH_ASKPASS_REQUIRE", "force")]);
+        git.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
+        let (child, (sender, answer)) = (git.spawn().ok()?, std::sync::mpsc::channel());
+        let group = Pid::from_raw(child.id().cast_signed());
+        std::thread::spawn(move || sender.send(child.wait_with_output()));
+        let output =
+            answer.recv_timeout(PATIENCE).inspect_err(|_| _ = killpg(group, Signal::SIGKILL));
+        let text = String::from_utf8(output.ok()?.ok()?.stdout).ok()?;
+        text.lines().find_map(|it| Some(it.strip_suffix(&name)?.strip_suffix('\t')?.into()))
+    }
+
     /// As in [`Source::tip_at`]. It goes by when git wrote a log, since `GIT_COMMITTER_DATE` sets the
     /// times within. Cloning writes none for the remote's branch.
     pub fn tip_at(self, branch: &str, commit: &Commit) -> Result<i64> {
@@ -66,6 +97,12 @@ impl Checkout<'_> {
             Shared::At(..) => return Ok(0),
             Shared::NotYet | Shared::Here => "HEAD".into(),
         };
+        // CI may fetch its commit by its hash, and store that as the remote's branch.
+        let entry =
+            self.git(&["log", "--walk-reflogs", "--max-count=1", "--format=%gs", &name, "--"]);
+        if entry.is_ok_and(|it| it.starts_with("fetch") && it.contains(&commit.id)) {
+            return Ok(0);
+        }
         let mut written = None;
         for name in [&name, "refs/remotes/origin/HEAD", "HEAD"] {
             let log =
@@ -87,27 +124,46 @@ impl Checkout<'_> {
         variable: impl Fn(&str) -> Option<String>,
     ) -> Result<Option<(String, bool)>> {
         let variable = |name| variable(name).filter(|it| !it.is_empty());
-        let job = CI_VARIABLES.into_iter().find_map(|(branch, commit)| {
-            Some((variable(branch)?, variable(commit).map(|it| it == head)))
-        });
+        let [job_branch, job_commit, repository, event] = CI_VARIABLES
+            .into_iter()
+            .map(|names| names.map(variable))
+            .find(|[branch, ..]| branch.is_some())
+            .unwrap_or_default();
+        let is_jobs_commit = job_commit.map(|it| it == head);
         let local = self.ask(&["symbolic-ref", "--quiet", "HEAD"])?;
         let Some(name) = local.as_ref().and_then(|it| it.strip_prefix("refs/heads/")) else {
-            let job = job.filter(|(_, is_its_commit)| *is_its_commit != Some(false));
-            return Ok(job.map(|(branch, _)| (branch, true)));
+            return Ok(job_branch.filter(|_| is_jobs_commit != Some(false)).map(|it| (it, true)));
         };
-        let is_pushed = match job.filter(|(branch, _)| branch == name) {
-            Some((_, Some(true))) => true,
-            // A pull request may come from a fork's branch of the same name.
-            Some((_, Some(false))) if variable("GITHUB_HEAD_REF").is_some() => false,
-            _ => match self.shared(name)? {
-                Shared::At(_, tip) => {
-                    self.ask(&["merge-base", "--is-ancestor", head, &tip.id])?.is_some()
-                }
-                Shared::NotYet => false,
-                Shared::Here => true,
-            },
+        let (is_jobs_branch, shared) = (job_branch.as_deref() == Some(name), self.shared(name)?);
+        // A job that has checked out another commit may have a pull request's, from a fork's branch.
+        let may_be_of_fork = is_jobs_commit == Some(false)
+            && !matches!(event.as_deref(), Some("push" | "schedule"))
+            && match (&shared, repository) {
+                (Shared::At(at, _), Some(path)) => !self.is_from(remote_of(at, name), &path)?,
+                _ => is_jobs_branch,
+            };
+        let is_pushed = match shared {
+            _ if is_jobs_branch && is_jobs_commit == Some(true) => true,
+            _ if may_be_of_fork => false,
+            Shared::At(_, tip) => {
+                self.ask(&["merge-base", "--is-ancestor", head, &tip.id])?.is_some()
+            }
+            Shared::NotYet => false,
+            Shared::Here => true,
         };
         Ok(Some((name.into(), is_pushed)))
+    }
+
+    /// Whether a remote is the repository at this path, such as `team/ledger`.
+    fn is_from(self, remote: Option<&str>, path: &str) -> Result<bool> {
+        let Some(remote) = remote else { return Ok(false) };
+        let url = self
+            .ask(&["config", &format!("remote.{remote}.url")])?
+            .unwrap_or_default()
+            .to_lowercase();
+        let server =
+            url.trim_end_matches('/').trim_end_matches(".git").strip_suffix(&path.to_lowercase());
+        Ok(server.is_some_and(|it| it.ends_with(['/', ':'])))
     }
 
     /// Goes by a remote's branch of this name, or else by the upstream.
@@ -131,11 +187,15 @@ impl Checkout<'_> {
         self.ask(words)?.with_context(|| format!("`git {}` failed", words.join(" ")))
     }
 
-    /// Gives nothing if git's answer is no, or if there is no repository.
-    fn ask(self, words: &[&str]) -> Result<Option<String>> {
+    fn command(self, words: &[&str]) -> Command {
         let mut git = Command::new("git");
         git.current_dir(self.0).env("LC_ALL", "C").arg("--no-optional-locks").args(words);
-        let output = match git.output() {
+        git
+    }
+
+    /// Gives nothing if git's answer is no, or if there is no repository.
+    fn ask(self, words: &[&str]) -> Result<Option<String>> {
+        let output = match self.command(words).output() {
             Err(_) if !self.0.ancestors().any(|it| it.join(".git").exists()) => return Ok(None),
             output => output.context("cannot run git")?,
         };
@@ -147,4 +207,9 @@ impl Checkout<'_> {
             (_, why) => bail!("`git {}` failed: {why}", words[0]),
         }
     }
+}
+
+/// The remote, if a reference is its branch of this name.
+fn remote_of<'a>(reference: &'a str, branch: &str) -> Option<&'a str> {
+    reference.strip_prefix("refs/remotes/")?.strip_suffix(branch)?.strip_suffix('/')
 }

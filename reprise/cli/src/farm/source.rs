@@ -5,7 +5,7 @@ use crate::build_choice::BuildChoice;
 use anyhow::{Context, Result, ensure};
 use reprise_farm::api::{Commit, Source};
 use std::collections::BTreeMap;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 /// The options that say so, where git cannot.
@@ -27,8 +27,7 @@ pub struct SourceChoice {
 impl SourceChoice {
     /// There is none outside a repository, or for an earlier build, unless the options give it.
     pub fn read(&self, build: &BuildChoice) -> Result<Option<Source>> {
-        let file = std::path::absolute(build.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
-        let directory = file.with_file_name("");
+        let directory = directory_of(build)?;
         let mut source = match &self.commit {
             Some(name) => Some(named(&directory, name).context("--commit")?),
             None if build.build.is_some() => None,
@@ -58,6 +57,18 @@ impl SourceChoice {
         Ok(source)
     }
 
+    /// Adds where the branch is by now. Call it once the build has been made, since that takes time.
+    pub fn add_tip(source: &mut Source, build: &BuildChoice) -> Result<()> {
+        let asked = now()?;
+        if !(source.is_modified || source.branch.is_empty() || source.parents.is_empty()) {
+            source.tip = Checkout(&directory_of(build)?).tip(&source.branch);
+        }
+        if source.tip.is_some() || source.is_reset {
+            source.tip_at = asked;
+        }
+        Ok(())
+    }
+
     fn checked_out(&self, directory: &Path) -> Result<Option<Source>> {
         let checkout = Checkout(directory);
         let Some(mut source) = from_git(checkout, "HEAD")? else { return Ok(None) };
@@ -74,9 +85,27 @@ impl SourceChoice {
     }
 }
 
+fn directory_of(build: &BuildChoice) -> Result<PathBuf> {
+    let file = std::path::absolute(build.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
+    Ok(file.with_file_name(""))
+}
+
+fn now() -> Result<i64> {
+    Ok(SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?)
+}
+
 fn of_no_branch(commit: Commit) -> Source {
-    let (branch, is_modified, is_standing, is_reset, tip_at) = Default::default();
-    Source { branch, commit, is_modified, is_standing, is_reset, tip_at, parents: BTreeMap::new() }
+    let (branch, is_modified, is_standing, is_reset, tip, tip_at) = Default::default();
+    Source {
+        branch,
+        commit,
+        is_modified,
+        is_standing,
+        is_reset,
+        tip,
+        tip_at,
+        parents: BTreeMap::new(),
+    }
 }
 
 fn from_git(checkout: Checkout<'_>, name: &str) -> Result<Option<Source>> {
@@ -89,8 +118,7 @@ fn named(directory: &Path, name: &str) -> Result<Source> {
     let is_hash = (7..=64).contains(&name.len()) && name.bytes().all(|it| it.is_ascii_hexdigit());
     match from_git(Checkout(directory), name) {
         Ok(None) | Err(_) if is_hash => {
-            let time = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-            Ok(of_no_branch(Commit { time, id: name.to_lowercase() }))
+            Ok(of_no_branch(Commit { time: now()?, id: name.to_lowercase() }))
         }
         source => source?.with_context(|| {
             format!("`{name}` is neither a git revision here nor a commit's hash")

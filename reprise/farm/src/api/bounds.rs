@@ -130,7 +130,7 @@ impl Source {
             (7..=64).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_hexdigit())
         };
         let named = self.parents.keys().chain(self.parents.values().flatten());
-        let are_hashes = named.chain([&self.commit.id]).all(is_hash);
+        let are_hashes = named.chain([&self.commit.id]).chain(&self.tip).all(is_hash);
         require(are_hashes, "a commit's ID must be 7 to 64 hexadecimal digits")?;
         require((0..1 << 50).contains(&self.commit.time), "a commit's time is out of range")?;
         require(

@@ -36,8 +36,11 @@ pub struct Source {
     /// Whether the branch has been reset to this commit. Otherwise an old one is just a late hunt.
     #[serde(default)]
     pub is_reset: bool,
-    /// When the clone saw this commit become the branch's tip, in milliseconds since 1970, or 0. That
-    /// tells a rewritten branch from a slow hunt of what it had before.
+    /// The commit that the remote has said the branch is at, if it could be asked.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tip: Option<String>,
+    /// When it was asked, or the reset was made, in milliseconds since 1970. Failing that, when the clone
+    /// saw this commit become the tip, or 0. That tells a rewritten branch from a slow hunt of what it had.
     #[serde(default)]
     pub tip_at: i64,
     /// All the parents of the commit and of its latest ancestors. A campaign's status has none.
@@ -50,6 +53,11 @@ impl Source {
     pub const COMMITS_MAX: usize = 1000;
     /// The most parents of each.
     pub const PARENTS_MAX: usize = 16;
+
+    /// Whether the remote has named no other tip than this.
+    pub fn allows_tip(&self, commit: &Commit) -> bool {
+        self.tip.as_ref().is_none_or(|tip| *tip == commit.id)
+    }
 
     /// The branch that this is a build of, or nothing.
     pub fn branch_of(source: &Option<Source>) -> &str {

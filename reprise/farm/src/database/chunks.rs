@@ -72,7 +72,7 @@ impl Database {
         chunks: Vec<(ChunkHash, Vec<u8>)>,
     ) -> Result<Vec<Stored>, Error> {
         let (known, store) = (self.find_chunks(chunks.iter().map(|it| it.0))?, self.store()?);
-        store.iter().try_for_each(|store| store.check())?;
+        store.iter().try_for_each(|store| store.check().and_then(|()| self.stamp(store)))?;
         let (mut written, mut for_store) = (Vec::new(), Vec::new());
         for (hash, mut data) in chunks {
             let known = known.get(&hash).map(|rows| rows[0]);

@@ -1,9 +1,11 @@
 //! Tells a database that a copy of it uses the same store, as when a backup has been restored.
 //!
-//! Each database keeps leaving *stamps* in the store, and remembers its own. One that it does not know
-//! was left by a copy, after the two had parted. So that copy may need any chunk that is older than the
-//! stamp, and knows of none of this database's that is younger. See journal/copies-of-a-database.md.
+//! Each database keeps leaving *stamps* in the store, and remembers its own. Any other is a copy's, which
+//! may need each chunk that is older than the stamp, and knows of none of this database's that is younger.
+//! A stamp's name also depends on where the database is kept. So a copy does not inherit the original's,
+//! and spares its chunks even if it never runs again. See journal/copies-of-a-database.md.
 
+use crate::api::digest;
 use crate::database::sql::values;
 use crate::database::store::Store;
 use crate::database::{Database, Error, read};
@@ -11,6 +13,8 @@ use crate::database::{Database, Error, read};
 const FOLDER: &str = "stamps";
 /// A coordinator leaves one this often, and after each new campaign.
 const EVERY: i64 = 60_000;
+/// A chunk is written only if no stamp is due, so no later than this after one.
+const COVERS: i64 = 2 * EVERY;
 /// A listing may miss both the stamp that is being added and the one that is being deleted.
 const KEPT_IN_STORE: usize = 16;
 /// A frozen coordinator may write its stamp this late without that passing for a copy's.
@@ -18,6 +22,16 @@ const REMEMBERED: i64 = 24 * 3_600_000;
 
 /// The farm's time, and a random number.
 type Stamp = (i64, i64);
+
+/// Those in the store, each kind in order.
+#[derive(Default)]
+struct Stamps {
+    own: Vec<Stamp>,
+    /// Left before this database was copied from another.
+    inherited: Vec<Stamp>,
+    /// Left by another after the two had parted.
+    unknown: Vec<Stamp>,
+}
 
 fn name((at, nonce): Stamp) -> String {
     format!("{FOLDER}/{at}-{nonce}")
@@ -38,15 +52,16 @@ impl Database {
             return Ok(());
         }
         store.check()?;
+        let home = self.home()?;
         let stamp = self.transaction_on(&[], |tx| {
             let nonce = fastrand::i64(0..);
             tx.sql.change("INSERT INTO stamps VALUES ($1, $2)", values![tx.now, nonce]);
-            Ok((tx.now, nonce))
+            Ok((tx.now, nonce ^ home))
         })?;
         store.put(&name(stamp), Vec::new())?;
         *stamped() = period;
 
-        let (own, _) = self.stamps(store)?;
+        let own = self.stamps(store)?.own;
         for &stamp in &own[..own.len().saturating_sub(KEPT_IN_STORE)] {
             store.delete(&name(stamp))?;
             let forget = "DELETE FROM stamps WHERE at < $1";
@@ -57,17 +72,37 @@ impl Database {
 
     /// A copy of the database may need the chunks that were written up to this time, if there is one.
     pub(super) fn shared_until(&self, store: &Store) -> Result<Option<i64>, Error> {
-        Ok(self.stamps(store)?.1.last().map(|&(at, _)| at))
+        let Stamps { inherited, unknown, .. } = self.stamps(store)?;
+        Ok(inherited.last().max(unknown.last()).map(|(at, _)| at + COVERS))
     }
 
-    /// Those in the store that are its own, and the others, both in order.
-    fn stamps(&self, store: &Store) -> Result<(Vec<Stamp>, Vec<Stamp>), Error> {
+    /// A copy of the database has gone on until this time, if one has.
+    pub(super) fn outlived_until(&self, store: &Store) -> Result<Option<i64>, Error> {
+        Ok(self.stamps(store)?.unknown.last().map(|&(at, _)| at))
+    }
+
+    fn stamps(&self, store: &Store) -> Result<Stamps, Error> {
         // A stamp's row comes before it, so the store is read first.
         let mut all = Vec::from_iter(store.list(FOLDER)?.iter().filter_map(|it| parse(it)));
         all.sort_unstable();
         let times = Vec::from_iter(all.iter().map(|&(at, _)| at));
         let query = "SELECT at, nonce FROM stamps WHERE at = ANY($1)";
-        let own: Vec<Stamp> = self.pool.ask(|sql| sql.rows(query, values![times]))?;
-        Ok(all.into_iter().partition(|it| own.contains(it)))
+        let rows: Vec<Stamp> = self.pool.ask(|sql| sql.rows(query, values![times]))?;
+        let (home, mut stamps) = (self.home()?, Stamps::default());
+        for (at, nonce) in all {
+            // Those that an earlier version left have no home in their names.
+            if rows.contains(&(at, nonce ^ home)) || rows.contains(&(at, nonce)) {
+                stamps.own.push((at, nonce));
+            } else if rows.iter().any(|row| row.0 == at) {
+                stamps.inherited.push((at, nonce));
+            } else {
+                stamps.unknown.push((at, nonce));
+            }
+        }
+        Ok(stamps)
+    }
+
+    fn home(&self) -> Result<i64, Error> {
+        Ok(digest(self.pool.home()?.as_bytes()) & i64::MAX)
     }
 }

@@ -26,7 +26,7 @@ impl Database {
                      WHERE id >= $1 AND length(data) = 0
                          AND EXISTS (SELECT 1 FROM parts WHERE chunk = chunks.id AND chunk >= $1)
                      ORDER BY id LIMIT $2";
-        let (shared_until, mut lacking) = (self.shared_until(copy)?, Vec::new());
+        let (outlived_until, mut lacking) = (self.outlived_until(copy)?, Vec::new());
         let mut next = Some(i64::MIN);
         while let Some(from) = next {
             let rows: Vec<(i64, String, u64, i64)> =
@@ -39,7 +39,7 @@ impl Database {
                     && match original {
                         Some(original) => has(original)?,
                         // If this database is a backup, the farm went on collecting chunks after it.
-                        None => shared_until < Some(written) || self.is_of_a_finding(id)?,
+                        None => outlived_until < Some(written) || self.is_of_a_finding(id)?,
                     };
                 Ok::<_, Error>(lacks.then_some(id))
             })?;

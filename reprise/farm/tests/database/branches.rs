@@ -1,6 +1,7 @@
 //! A branch's standing hunt, and what becomes of its findings.
 
 mod ancestry;
+mod late_hunts;
 
 use crate::farm::*;
 use crate::findings::verified_tasks;
@@ -100,10 +101,10 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, is_reset, tip_at, parents) = Default::default();
+            let (is_modified, is_standing, is_reset, tip, tip_at, parents) = Default::default();
             let (branch, commit) = ("main".into(), commit(number));
             let mut source =
-                Source { branch, commit, is_modified, is_standing, is_reset, tip_at, parents };
+                Source { branch, commit, is_modified, is_standing, is_reset, tip, tip_at, parents };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());
             edit(it, &mut source);
@@ -290,8 +291,8 @@ fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabas
     );
 }
 
-/// Takes away what that layout did not have, and opens the database again.
-fn upgrade_from_layout_10(team: &Team) {
+/// Takes away what that layout did not have.
+fn go_back_to_layout_10(team: &Team) {
     team.farm.database.execute(
         r#"ALTER TABLE comparisons DROP COLUMN covered; DROP TABLE heads; DROP TABLE ancestry;
            UPDATE farm SET layout = 10;
@@ -301,7 +302,33 @@ fn upgrade_from_layout_10(team: &Team) {
            UPDATE jobs SET subject =
                replace(replace(subject, '"verified":', '"a":'), '"on_farm":', '"b":')"#,
     );
+}
+
+fn upgrade_from_layout_10(team: &Team) {
+    go_back_to_layout_10(team);
     Database::open(&team.farm.database.location()).unwrap();
+}
+
+#[test]
+fn an_upgrade_waits_for_the_commit_that_an_old_coordinator_is_recording() {
+    let mut team = Team::new(TestDatabase::postgres());
+    team.follow(0);
+    go_back_to_layout_10(&team);
+    let record = format!(
+        "UPDATE farm SET layout = 10;
+         INSERT INTO commits SELECT system, branch, '{}', 1, build, campaign, package FROM commits;
+         DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)
+             LOOP PERFORM pg_sleep(0.01); END LOOP; END $$",
+        commit(1).id
+    );
+    let database = &team.farm.database;
+    std::thread::scope(|scope| {
+        scope.spawn(|| database.execute(&record));
+        let waiting = "SELECT '' || count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+        while database.text(waiting) == "0" {}
+        Database::open(&database.location()).unwrap();
+    });
+    assert_eq!(team.head(), commit(1).id);
 }
 
 fn what_a_user_had_verified_under_layout_10_stays_closed(database: TestDatabase) {

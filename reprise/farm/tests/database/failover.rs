@@ -370,3 +370,55 @@ fn a_coordinator_starts_while_one_of_two_proxies_is_down() {
     let other_hosts = url.replace("%2F1/", "%2F2/");
     assert!(!takes_a_write(&Database::open(&other_hosts).unwrap()));
 }
+
+#[test]
+fn a_standby_counts_only_once_it_follows_the_new_primary() {
+    let (old, new) = pair();
+    let third = old.standby();
+    let farms = open_as_each_role(&[&old, &new, &third]);
+    let end = old.sql("SELECT pg_current_wal_flush_lsn()");
+    new.until(&format!("SELECT pg_last_wal_receive_lsn() >= '{end}'"), "t");
+    new.sql("SELECT pg_promote()");
+    let _archiver = new.archiver("wal");
+    new.wait_for_standbys();
+    old.sql("SELECT pg_switch_wal(); CREATE TABLE elsewhere ()");
+    third.until("SELECT count(*) FROM elsewhere", "0");
+    // The first attempt only finds that the old primary has been replaced.
+    assert!(!farms.iter().any(|it| takes_a_write(it) || takes_a_write(it)));
+
+    let follower = new.standby();
+    follower.until("SELECT status FROM pg_stat_wal_receiver", "streaming");
+    assert!(open_as_each_role(&[&new, &third, &follower]).iter().all(takes_a_write));
+}
+
+#[test]
+#[should_panic(expected = "no standby has it")]
+fn known_issue_one_address_hides_an_asynchronous_standby() {
+    let primary = Postgres::start();
+    let mut standby = primary.standby();
+    let db = Database::open(&primary.url()).unwrap();
+    standby.crash();
+    assert!(!takes_a_write(&db), "no standby has it");
+}
+
+#[test]
+#[should_panic(expected = "no standby has it")]
+fn known_issue_an_archiver_passes_for_a_standby_behind_proxies() {
+    let (primary, mut standby) = pair();
+    let db = Database::open(&(Postgres::url_of(&[&primary, &primary]) + "?user=plain")).unwrap();
+    let _archiver = primary.archiver("wal");
+    standby.crash();
+    primary.until("SELECT application_name || sync_state FROM pg_stat_replication", "walsync");
+    assert!(!takes_a_write(&db), "no standby has it");
+}
+
+#[test]
+#[should_panic(expected = "the new primary lacks it")]
+fn known_issue_a_coordinator_uses_the_old_primary_if_it_cannot_reach_the_new() {
+    let (old, follower) = pair();
+    let mut new = old.standby();
+    new.sql("SELECT pg_promote()");
+    new.crash();
+    let db = Database::open(&Postgres::url_of(&[&old, &follower, &new])).unwrap();
+    assert!(!takes_a_write(&db), "the new primary lacks it");
+}

@@ -39,6 +39,7 @@ fn source(branch: &str, id: &str, parents: &[&str]) -> Option<Source> {
         is_modified: false,
         is_standing: false,
         is_reset: false,
+        tip: None,
         tip_at: 0,
         parents,
     })

@@ -12,6 +12,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 
 on_both_databases!(
+    a_backup_of_a_stopped_farm_deletes_none_of_its_chunks,
     chunks_go_with_the_last_build_that_has_them_and_never_from_one_that_a_finding_needs,
     a_lost_or_damaged_chunk_shows_in_the_audit_and_an_upload_mends_it,
     nothing_is_written_or_called_lost_while_the_store_is_away,
@@ -185,6 +186,52 @@ fn an_older_copy_of_the_database_deletes_only_the_chunks_that_it_has_added() {
     }
     assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0]);
     assert_eq!(file_of(store.path(), "never finished"), None);
+}
+
+/// The farm never runs after its backup, which collects the build. Says whether that is still there.
+fn outlasts_a_trial(database: TestDatabase, back_up: fn(&TestDatabase) -> TestDatabase) -> bool {
+    let (farm, store) = with_store(database);
+    farm.db.tend_chunks().unwrap();
+    farm.pass(HOUR / 2);
+    upload(&farm.db, &["waiting"]);
+    let restored = Farm::on(back_up(&farm.database));
+    restored.pass(HOUR);
+    send(&restored.db, "never finished").unwrap();
+    [Settings::default().keep_builds + HOUR, HOUR]
+        .into_iter()
+        .for_each(|it| tidy_after(&restored, it));
+    assert_eq!(file_of(store.path(), "never finished"), None);
+    file_of(store.path(), "waiting").is_some()
+}
+
+fn a_backup_of_a_stopped_farm_deletes_none_of_its_chunks(database: TestDatabase) {
+    assert!(outlasts_a_trial(database, TestDatabase::restored));
+}
+
+fn copy_of_the_files(database: &TestDatabase) -> reprise_farm::fixtures::Postgres {
+    let TestDatabase::Postgres(server) = database else { unreachable!() };
+    server.standby()
+}
+
+#[test]
+fn a_promoted_copy_of_a_stopped_farm_deletes_none_of_its_chunks() {
+    assert!(outlasts_a_trial(TestDatabase::postgres(), |it| {
+        let copy = copy_of_the_files(it);
+        copy.sql("SELECT pg_promote()");
+        TestDatabase::Postgres(copy)
+    }));
+}
+
+#[test]
+#[should_panic(expected = "it passes for the original")]
+fn known_issue_an_exact_copy_of_a_stopped_farms_server_deletes_its_chunks() {
+    let back_up = |it: &TestDatabase| {
+        let mut copy = copy_of_the_files(it);
+        fs::remove_file(copy.socket_folder().join("data/standby.signal")).unwrap();
+        copy.restart();
+        TestDatabase::Postgres(copy)
+    };
+    assert!(outlasts_a_trial(TestDatabase::postgres(), back_up), "it passes for the original");
 }
 
 #[test]

@@ -142,6 +142,93 @@ fn a_stale_clone_does_not_vouch_that_its_commit_is_the_tip() {
 }
 
 #[test]
+fn a_job_of_another_commit_trusts_only_its_own_repository() {
+    let clone = clone_of_one_commit();
+    for (url, event, branch) in [
+        ("/stranger/ledger.git", "issue_comment", ""),
+        ("/a-team/ledger", "workflow_run", ""),
+        ("/Team/ledger.git", "workflow_run", "main"),
+        ("/team/store", "schedule", "main"),
+    ] {
+        clone.git(&format!("remote set-url origin {url}"));
+        for name in ["main", "trunk"] {
+            let job = [
+                ("GITHUB_REF_NAME", name),
+                ("GITHUB_SHA", "aaaaaaa"),
+                ("GITHUB_EVENT_NAME", event),
+                ("GITHUB_REPOSITORY", "team/ledger"),
+            ];
+            assert_eq!(clone.branch(&job), branch, "{url}");
+        }
+    }
+}
+
+/// As actions/checkout makes it.
+fn checkout_of(origin: &Repository, commit: &str, depth: u8) -> Repository {
+    let clone = Repository::with_remote(origin);
+    clone.git(&format!("fetch --depth {depth} origin +{commit}:refs/remotes/origin/main"));
+    clone.git(&format!("checkout -B main {commit}"));
+    clone
+}
+
+fn source_with_tip(clone: &Repository, is_reset: bool) -> Source {
+    let mut source = Source { is_reset, ..clone.read(Some("main"), None).unwrap().unwrap() };
+    let system = Some(clone.0.path().join("system.toml"));
+    SourceChoice::add_tip(&mut source, &BuildChoice { system, ..BuildChoice::default() }).unwrap();
+    source
+}
+
+#[test]
+fn a_commit_that_was_fetched_by_its_hash_is_the_tip_only_by_the_remotes_word() {
+    let origin = Repository::new();
+    origin.git("commit --allow-empty -m one");
+    let commit = origin.git("rev-parse HEAD");
+    let clone = checkout_of(&origin, &commit, 1);
+    assert_eq!(source_with_tip(&clone, false).tip, Some(commit));
+    drop(origin);
+    let source = source_with_tip(&clone, false);
+    assert_eq!((source.tip, source.tip_at), (None, 0));
+}
+
+#[test]
+fn a_branch_is_where_git_has_it_once_that_commit_has_been_hunted() {
+    for seed in 0..6 {
+        let (mut rng, origin) = (fastrand::Rng::with_seed(seed), Repository::new());
+        let (database, (build, packed)) = (TestDatabase::sqlite(), fake::build("any"));
+        let farm = Database::open(&database.location()).unwrap();
+        farm.store_build("ci", &build, std::io::Cursor::new(packed)).unwrap();
+        let (mut pushed, mut hunted) = (Vec::<String>::new(), BTreeSet::new());
+        for step in 0..10 {
+            let (is_rewritten, count) = (step > 0 && rng.bool(), rng.u8(0..3));
+            let is_reset = is_rewritten && count == 0;
+            if is_rewritten {
+                origin.git(&format!("reset --hard {}", pushed[rng.usize(..pushed.len())]));
+            }
+            for _ in 0..count.max((!is_reset).into()) {
+                origin.git_at(rng.u64(..4), &format!("commit --allow-empty -m {step}"));
+            }
+            let tip = origin.git("rev-parse HEAD");
+            pushed.push(tip.clone());
+            for job in 0..3 {
+                let is_reset = is_reset && job == 0;
+                let commit =
+                    if is_reset || rng.bool() { &tip } else { &pushed[rng.usize(..=step)] };
+                let clone = checkout_of(&origin, commit, [1, 1, 99][rng.usize(..3)]);
+                let source = Some(Source {
+                    is_standing: hunted.is_empty(),
+                    ..source_with_tip(&clone, is_reset)
+                });
+                let (priority, plain) = (Priority::Background, fake::submission("any", "0..1"));
+                farm.submit("ci", &Submission { source, priority, ..plain }).unwrap();
+                hunted.insert(commit.clone());
+                let head = farm.overview().unwrap().branches.remove(0).head.unwrap().id;
+                assert!(head == tip || !hunted.contains(&tip), "seed {seed}, step {step}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_checkout_that_git_refuses_is_an_error() {
     assert_eq!(Repository::new().read(None, None).unwrap(), None);
     let clone = clone_of_one_commit();

@@ -217,7 +217,7 @@ fn own_findings(
     }
     rows.retain(|(_, Json(it))| here.contains(&it.id));
     if let Some(source @ Source { is_standing: true, .. }) = source {
-        rows.extend(open_findings(sql, &catalog.system, source, ancestry)?);
+        rows.extend(findings_of_branch(sql, &catalog.system, source)?);
     }
 
     let mut findings = by_finding(&mut FarmRecords { sql, catalog }, rows)?;
@@ -290,22 +290,16 @@ pub(crate) fn catalog(sql: &mut Sql, campaign: FarmId) -> Result<Catalog, Error>
     sql.one("SELECT catalog FROM campaigns WHERE id = $1", values![campaign]).map(|Json(it)| it)
 }
 
-/// The occurrences on a branch of its open findings, whoever has had them, and of those whose fixes this
-/// commit is not known to contain.
-fn open_findings(
+/// The occurrences on a branch of its findings, whoever has had them. Any commit may undo a fix.
+fn findings_of_branch(
     sql: &mut Sql,
     system: &str,
-    Source { branch, commit, .. }: &Source,
-    ancestry: &mut Ancestry,
+    Source { branch, .. }: &Source,
 ) -> Result<Rows, Error> {
     let query = "SELECT id FROM tracked_findings WHERE system = $1 AND branch = $2 AND closed = 0
                  ORDER BY recency DESC LIMIT $3";
     let mut ids = sql.rows(query, values![system, &**branch, Submission::RECHECKS_MAX])?;
-    for (id, fix) in fixes_on(sql, (system, branch))? {
-        if ancestry.contains(sql, &commit.id, &fix.id)? != Some(true) {
-            ids.push(id.0);
-        }
-    }
+    ids.extend(fixes_on(sql, (system, branch))?);
     let query = "SELECT campaign, summary FROM findings JOIN campaigns ON campaigns.id = campaign
                  WHERE findings.id = $1 AND campaigns.system = $2 AND branch = $3";
     let mut rows = Rows::new();

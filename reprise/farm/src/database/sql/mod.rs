@@ -70,6 +70,9 @@ trait Connection: Send {
 trait Backend: Send + Sync {
     fn connect(&self) -> Result<Box<dyn Connection>, Error>;
 
+    /// As [`Pool::home`].
+    fn home(&self, sql: &mut Sql) -> Result<String, Error>;
+
     fn recall_proxies(&self, _known: &BTreeSet<String>) {}
 
     fn record_proxies(&self, _known: &mut BTreeSet<String>) {}
@@ -120,6 +123,11 @@ impl Pool {
         };
         let (idle, busy, freed, writing) = Default::default();
         Ok(Pool { backend, idle, busy, freed, writing })
+    }
+
+    /// Names where the database is kept. That is the same for all coordinators, and a backup lacks it.
+    pub fn home(&self) -> Result<String, Error> {
+        self.ask(|sql| self.backend.home(sql))
     }
 
     /// Tells it which lists of hosts are known to lead to one server.

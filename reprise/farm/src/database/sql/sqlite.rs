@@ -1,13 +1,14 @@
 //! SQLite, for a farm with one coordinator.
 
-use super::{Backend, Connection, Dialect, Row, Statement, Value};
+use super::{Backend, Connection, Dialect, Row, Sql, Statement, Value};
 use crate::database::Error;
 use rusqlite::ErrorCode;
 use rusqlite::types::ValueRef;
 use std::collections::HashMap;
 use std::fs::File;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 pub(super) struct Sqlite(PathBuf);
 
@@ -37,6 +38,12 @@ impl Backend for Sqlite {
         database.execute_batch("PRAGMA synchronous = FULL; PRAGMA journal_size_limit = 1048576")?;
         database.execute_batch("PRAGMA wal_autocheckpoint = 250")?;
         Ok(Box::new(Open { database, translations: HashMap::new() }))
+    }
+
+    fn home(&self, _: &mut Sql) -> Result<String, Error> {
+        let file = self.0.metadata().map_err(|it| Error::Unavailable(it.to_string()))?;
+        let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
+        Ok(format!("{} {}", file.ino(), made.unwrap_or_default().as_nanos()))
     }
 
     fn dialect(&self) -> &'static Dialect {

@@ -78,10 +78,10 @@ impl Database {
         })
     }
 
-    /// The earliest announcement that is due. It is due again later, unless it has been delivered by then.
+    /// The announcement that has been due for longest. It is due again later, unless it is delivered.
     pub fn take_announcement(&self) -> Result<Option<Announcement>, Error> {
         let due =
-            "SELECT id, attempts, body FROM announcements WHERE due <= $1 ORDER BY id LIMIT 1";
+            "SELECT id, attempts, body FROM announcements WHERE due <= $1 ORDER BY due, id LIMIT 1";
         let any = self.pool.read(|sql| {
             let now = crate::database::read::farm(sql)?.1;
             sql.maybe::<(u64, u32, String)>(due, values![now])

@@ -39,7 +39,7 @@ pub(super) struct Head {
     pub campaign: FarmId,
     /// The campaign that made it the head, or brought its build back. Each needs a new standing hunt.
     since: FarmId,
-    standing: Option<FarmId>,
+    pub standing: Option<FarmId>,
 }
 
 /// Records where the build of a campaign that is starting came from, and gives that as it is kept.
@@ -50,12 +50,12 @@ pub(in crate::database) fn note_source(
 ) -> Result<Option<Source>, Error> {
     let (system, branch) = (&*catalog.system, Source::branch_of(source));
     let Some(mut source) = source.clone() else { return Ok(None) };
-    Ancestry::record(sql, system, &source, campaign);
     // The farm's own hunts say nothing new of a branch, and may be outdated.
     let is_users = !key.0.starts_with(KEY);
     if is_users && !branch.is_empty() {
         source.commit = Commits::of(catalog, branch).add(sql, &source, build_id, campaign)?;
     }
+    Ancestry::record(sql, system, &source, campaign);
     if is_users && source.is_standing {
         let query = "SELECT owner, catalog FROM followed JOIN campaigns ON id = model
                      WHERE followed.system = $1 AND followed.branch = $2";
@@ -172,6 +172,7 @@ impl Branch {
                 is_modified: false,
                 is_standing: true,
                 is_reset: false,
+                tip: None,
                 tip_at: 0,
                 parents: BTreeMap::new(),
             }),

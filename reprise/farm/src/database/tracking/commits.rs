@@ -1,20 +1,21 @@
-//! The commits that a branch has, and which is its head, as far as its hunts tell.
+//! The commits that a branch has, as far as its hunts tell.
 
 use super::ancestry::Ancestry;
+use super::head::Pointer;
 use crate::api::{Commit, FarmId, Source};
-use crate::database::Error;
 use crate::database::sql::{Sql, values};
+use crate::database::{Error, read};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
 
 /// One branch's commits, with their builds of one package, within one transaction.
 pub(super) struct Commits<'a> {
-    system: &'a str,
+    pub system: &'a str,
     branch: &'a str,
     pub package: &'a str,
     pub ancestry: Ancestry,
-    /// Once it has been read, with its [`Source::tip_at`].
-    head: Option<(Commit, i64)>,
+    /// Once it has been read.
+    head: Option<Pointer>,
 }
 
 impl<'a> Commits<'a> {
@@ -35,8 +36,18 @@ impl<'a> Commits<'a> {
         campaign: FarmId,
     ) -> Result<Commit, Error> {
         let Commits { system, branch, package, .. } = self;
-        let known = self.find(sql, &source.commit)?.map(|(time, ..)| time);
-        let commit = Commit { time: known.unwrap_or(source.commit.time), ..source.commit.clone() };
+        self.ancestry = self.ancestry.with(Some(source));
+        let commit =
+            Commit { time: self.first_time(sql, source, campaign)?, ..source.commit.clone() };
+        // A clock that is fast must not outdate the hunts to come.
+        let tip_at = source.tip_at.min(read::farm(sql)?.1);
+        let head = match self.pointer(sql)?.filter(|_| !source.is_reset) {
+            Some(old) => {
+                let hunt = Source { commit: commit.clone(), tip_at, ..source.clone() };
+                old.after(sql, &mut self, &hunt)?
+            }
+            None => commit.clone(),
+        };
         // A commit's build is replaced only once it has been deleted.
         sql.change(
             "INSERT INTO commits VALUES ($1, $2, $3, $4, $5, $6, $7)
@@ -44,61 +55,47 @@ impl<'a> Commits<'a> {
              WHERE NOT EXISTS (SELECT 1 FROM builds WHERE builds.id = commits.build)",
             values![system, branch, &*commit.id, commit.time, build.as_str(), campaign, package],
         );
-        let mut head = (commit.clone(), source.tip_at);
         if source.is_reset {
             self.forget_those_after(sql, &commit)?;
-        } else if let Some(old) = self.read_head(sql)?
-            && !self.replaces(sql, &head, &old, known.is_none())?
-        {
-            head = old;
         }
-        // This source may have filled the gap between the head and a commit that seemed earlier.
-        for other in self.latest(sql)? {
-            if self.ancestry.contains(sql, &head.0.id, &other.id)? == Some(false)
-                && self.ancestry.contains(sql, &other.id, &head.0.id)? == Some(true)
-            {
-                head.0 = other;
-            }
+        if source.is_reset || !self.is_head(sql, &head)? {
+            sql.change(
+                "INSERT INTO heads VALUES ($1, $2, $3, $4, $5, $6)
+                 ON CONFLICT (system, branch, package) DO UPDATE SET id = $4, tip_at = $5, since = $6",
+                values![system, branch, package, &*head.id, tip_at, campaign],
+            );
         }
-        sql.change(
-            "INSERT INTO heads VALUES ($1, $2, $3, $4, $5, $6)
-             ON CONFLICT (system, branch, package) DO UPDATE SET id = $4, tip_at = $5, since = $6
-             WHERE heads.id <> $4",
-            values![system, branch, package, &*head.0.id, head.1, campaign],
-        );
         Ok(commit)
     }
 
-    /// Whether a hunt shows that the branch has moved on or been rewritten, and is not just late.
-    fn replaces(
-        &mut self,
-        sql: &mut Sql,
-        (commit, tip_at): &(Commit, i64),
-        (head, head_tip_at): &(Commit, i64),
-        is_new: bool,
-    ) -> Result<bool, Error> {
-        if self.ancestry.contains(sql, &commit.id, &head.id)? == Some(true) {
-            return Ok(commit.id != head.id);
+    /// Each hunt gives another time to a commit that git does not have. The first outlasts a reset.
+    fn first_time(&self, sql: &mut Sql, source: &Source, campaign: FarmId) -> Result<i64, Error> {
+        let commit = &source.commit;
+        let query = "SELECT id FROM campaigns
+                     WHERE system = $1 AND branch = $2 AND revision = $3 AND id < $4 ORDER BY id LIMIT 1";
+        if let Some((time, ..)) = self.find(sql, commit)? {
+            Ok(time)
+        } else if source.parents.is_empty()
+            && let Some(first) =
+                sql.maybe(query, values![self.system, self.branch, &*commit.id, campaign])?
+        {
+            Ok(read::progress(sql, first)?.source.map_or(commit.time, |it| it.commit.time))
+        } else {
+            Ok(commit.time)
         }
-        let seems_later = (commit.time, tip_at) >= (head.time, head_tip_at);
-        let is_fresher = tip_at > head_tip_at;
-        Ok(match self.ancestry.contains(sql, &head.id, &commit.id)? {
-            Some(true) => false,
-            // A rewrite may keep the commits' old times.
-            Some(false) if is_new => (seems_later || is_fresher) && !self.is_passed(sql, commit)?,
-            Some(false) => commit.time > head.time && is_fresher,
-            None => is_new && seems_later,
-        })
     }
 
-    /// Whether a descendant has been hunted on the branch.
-    fn is_passed(&mut self, sql: &mut Sql, commit: &Commit) -> Result<bool, Error> {
-        for other in self.latest(sql)?.iter().filter(|it| it.id != commit.id) {
-            if self.ancestry.contains(sql, &other.id, &commit.id)? == Some(true) {
-                return Ok(true);
+    /// Those that have been hunted on the branch, and are known to come after this one.
+    pub fn descendants(&mut self, sql: &mut Sql, commit: &Commit) -> Result<Vec<Commit>, Error> {
+        let mut all = Vec::new();
+        for other in self.latest(sql)? {
+            if self.ancestry.contains(sql, &commit.id, &other.id)? == Some(false)
+                && self.ancestry.contains(sql, &other.id, &commit.id)? == Some(true)
+            {
+                all.push(other);
             }
         }
-        Ok(false)
+        Ok(all)
     }
 
     /// Those of another line stay, so that a repeated hunt of one is not taken for a rewrite.
@@ -127,36 +124,59 @@ impl<'a> Commits<'a> {
         Ok(sql.rows(query, key)?.into_iter().map(|(time, id)| Commit { time, id }).collect())
     }
 
-    fn read_head(&mut self, sql: &mut Sql) -> Result<Option<(Commit, i64)>, Error> {
+    fn pointer(&mut self, sql: &mut Sql) -> Result<Option<Pointer>, Error> {
         if self.head.is_none() {
-            let query = "SELECT time, id, tip_at FROM heads
+            let query = "SELECT time, id, tip_at, since FROM heads
                          JOIN commits USING (system, branch, package, id)
                          WHERE system = $1 AND branch = $2 AND package = $3";
             let row = sql.maybe(query, values![self.system, self.branch, self.package])?;
-            self.head = row.map(|(time, id, tip_at)| (Commit { time, id }, tip_at));
+            self.head = row.map(|(time, id, tip_at, since)| Pointer {
+                commit: Commit { time, id },
+                tip_at,
+                since,
+            });
         }
         Ok(self.head.clone())
     }
 
     pub fn head(&mut self, sql: &mut Sql) -> Result<Option<Commit>, Error> {
-        Ok(self.read_head(sql)?.map(|(commit, _)| commit))
+        Ok(self.pointer(sql)?.map(|it| it.commit))
     }
 
     pub fn is_head(&mut self, sql: &mut Sql, commit: &Commit) -> Result<bool, Error> {
         Ok(self.head(sql)?.is_some_and(|it| it.id == commit.id))
     }
 
+    /// Whether the head contains a commit, if that is known.
+    pub fn is_in_head(&mut self, sql: &mut Sql, commit: &Commit) -> Result<Option<bool>, Error> {
+        let Some(head) = self.head(sql)? else { return Ok(Some(false)) };
+        self.ancestry.contains(sql, &head.id, &commit.id)
+    }
+
     /// Whether the head contains a commit, or the branch has had it and is not known to have lost it.
     pub fn has(&mut self, sql: &mut Sql, commit: &Commit) -> Result<bool, Error> {
-        let Some(head) = self.head(sql)? else { return Ok(false) };
-        Ok(match self.ancestry.contains(sql, &head.id, &commit.id)? {
-            Some(true) => true,
-            // Only a reset loses a descendant of the head.
-            Some(false) if self.ancestry.contains(sql, &commit.id, &head.id)? != Some(true) => {
-                false
-            }
-            _ => self.find(sql, commit)?.is_some(),
-        })
+        match self.is_in_head(sql, commit)? {
+            Some(answer) => Ok(answer),
+            None => Ok(self.find(sql, commit)?.is_some()),
+        }
+    }
+
+    /// Whether a commit that the head contains comes after another of the branch. Across a gap it need
+    /// not, whatever their times, if the remote had left the head by the time of the other's hunt.
+    pub fn is_after(
+        &mut self,
+        sql: &mut Sql,
+        commit: &Commit,
+        other: &Commit,
+    ) -> Result<bool, Error> {
+        if self.is_in_head(sql, other)?.is_none()
+            && let (Some(head), Some((.., first))) = (self.pointer(sql)?, self.find(sql, other)?)
+            && first > head.since
+            && read::progress(sql, first)?.source.is_some_and(|it| !it.allows_tip(&head.commit))
+        {
+            return Ok(false);
+        }
+        self.ancestry.follows(sql, commit, other)
     }
 
     /// A commit's time, its build and its first campaign, if it was hunted on the branch.

@@ -39,23 +39,25 @@ enum Action {
 
 impl Database {
     pub(super) fn compare_findings(&self, branch: &Branch, head: &Head) -> Result<(), Error> {
-        let (now, actions) = self.pool.read(|sql| {
+        let actions = self.pool.read(|sql| {
             let query = "SELECT state FROM tracked_findings
                          WHERE branch = $1 AND system = $2 AND closed = 0 ORDER BY recency DESC";
             let rows = Row::read(sql, query, values![&*branch.name, &*branch.system])?;
-            let mut commits = branch.commits();
-            let action = |row| Ok((next_action(sql, (&mut commits, head), &row)?, row));
-            let actions = rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()?;
-            Ok((read::farm(sql)?.1 / 1000, actions))
+            let (mut commits, now) = (branch.commits(), read::farm(sql)?.1 / 1000);
+            let action = |row: Row| {
+                let has_news = row.has_news(sql, &mut commits, now)?;
+                Ok((next_action(sql, (&mut commits, head), &row)?, row, has_news))
+            };
+            rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()
         })?;
         let mut under_way = actions.iter().filter(|it| matches!(it.0, Action::Wait)).count();
         let open = BTreeSet::from_iter(actions.iter().map(|it| it.1.finding.summary.id.clone()));
         let mut result = Ok(());
-        for (action, row) in actions {
+        for (action, row, has_news) in actions {
             let is_settled =
                 matches!(action, Action::Wait | Action::Compare(..) | Action::Announce);
             let has_lost_twin = row.finding.twin.as_ref().is_some_and(|it| !open.contains(it));
-            if !is_settled || has_lost_twin || !row.clone().take_news(now).is_empty() {
+            if !is_settled || has_lost_twin || has_news {
                 self.conclude(branch, &row, &action)?;
             }
             if let Action::Compare(commit, build, is_later) = action
@@ -95,7 +97,12 @@ impl Database {
                     others
                         .retain(|it| it.finding.fix.is_none() && !tracker.is_followed(&it.finding));
                     for mut other in others.into_iter().filter(|_| *is_everywhere) {
-                        if !other.has_outlived(tracker.sql, &mut commits.ancestry, commit)? {
+                        let its = &mut Commits::new(
+                            commits.system,
+                            &other.finding.branch,
+                            commits.package,
+                        );
+                        if !other.has_outlived(tracker.sql, its, commit)? {
                             other.finding.fix.clone_from(&row.finding.fix);
                             tracker.save(other)?;
                         }
@@ -228,8 +235,10 @@ fn next_action(
         });
     }
     let is_tried = answers.iter().any(|it| it.is_later && it.commit.id == head.commit.id);
+    // A slow hunt of another commit has opened it, so no recheck on the head is to come.
+    let is_late = head.standing.is_some() && head.standing <= row.opened_after;
     Ok(match &head.build {
-        Some(build) if !is_tried && has_passed_a_recheck(sql, row, head)? => {
+        Some(build) if !is_tried && (is_late || has_passed_a_recheck(sql, row, head)?) => {
             Action::Compare(head.commit.clone(), build.clone(), true)
         }
         _ => Action::Announce,

@@ -11,6 +11,7 @@ mod branches;
 mod commits;
 mod comparisons;
 mod given;
+mod head;
 mod read;
 mod row;
 mod sightings;
@@ -23,9 +24,10 @@ pub(super) use read::{fixes_on, latest_findings, verified_fix};
 use crate::api::{FarmId, FindingChange, TrackedFinding};
 use crate::database::sql::{Sql, values};
 use crate::database::{Database, Error, LAYOUT};
+use commits::Commits;
 use reprise_driver::triage::FindingId;
 use row::Row;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 /// The most changes that one transaction takes in, and the time after which it takes no more.
@@ -40,8 +42,8 @@ struct Tracker<'a> {
     /// The farm's latest campaign.
     latest: FarmId,
     announces: bool,
-    /// The systems and branches that have standing hunts.
-    followed: BTreeSet<(String, String)>,
+    /// The systems and branches that have standing hunts, each with its package.
+    followed: BTreeMap<(String, String), String>,
 }
 
 /// Has the tracker look at a campaign. Its findings are tracked only once they have their final names,
@@ -102,10 +104,11 @@ impl Tracker<'_> {
                     WHERE (SELECT layout FROM farm) = $1 RETURNING announces";
         let upgraded = || Error::Unavailable("a later version of reprise has upgraded it".into());
         let announces = sql.maybe(lock, values![LAYOUT])?.ok_or_else(upgraded)?;
-        let followed = sql.later("SELECT system, branch FROM followed", values![]);
+        let followed = sql.later("SELECT system, branch, package FROM followed", values![]);
         let latest = sql.later("SELECT coalesce(max(id), 0) FROM campaigns", values![]);
         let now = super::read::farm(sql)?.1 / 1000;
-        let (followed, latest) = (followed.rows()?.into_iter().collect(), latest.one()?);
+        let entry = |(system, branch, package)| ((system, branch), package);
+        let (followed, latest) = (followed.rows()?.into_iter().map(entry).collect(), latest.one()?);
         Ok(Tracker { sql, now, latest, announces, followed })
     }
 
@@ -137,16 +140,23 @@ impl Tracker<'_> {
         Row::read(self.sql, "SELECT state FROM tracked_findings WHERE id = $1", values![&*id.0])
     }
 
+    fn followed_package(&self, system: &str, branch: &str) -> Option<String> {
+        self.followed.get(&(system.into(), branch.into())).cloned()
+    }
+
     fn is_followed(&self, finding: &TrackedFinding) -> bool {
-        self.followed.contains(&(finding.system.clone(), finding.branch.clone()))
+        self.followed_package(&finding.system, &finding.branch).is_some()
     }
 
     /// Writes a row, and announces whatever is new in it.
     fn save(&mut self, mut row: Row) -> Result<(), Error> {
-        if self.is_followed(&row.finding) {
+        if let Some(package) = self.followed_package(&row.finding.system, &row.finding.branch) {
             row.find_twin(self.sql)?;
-            for event in row.take_news(self.now) {
-                self.announce(event, &row.finding)?;
+            let commits = &mut Commits::new(&row.finding.system, &row.finding.branch, &package);
+            if row.has_news(self.sql, commits, self.now)? {
+                for event in row.take_news(self.now) {
+                    self.announce(event, &row.finding)?;
+                }
             }
         }
         row.write(self.sql);

@@ -148,13 +148,13 @@ pub(in crate::database) fn latest_findings(sql: &mut Sql) -> Result<Vec<FindingS
     asked.into_iter().map(labelled).collect()
 }
 
-/// The findings that the farm has closed on a branch, each with the commit that fixed it.
+/// The findings that the farm has closed on a branch.
 pub(in crate::database) fn fixes_on(
     sql: &mut Sql,
     (system, branch): (&str, &str),
-) -> Result<Vec<(FindingId, Commit)>, Error> {
-    let fix = |Row { finding, .. }| Some((finding.summary.id, finding.fix?.verified_on?.1));
-    Ok(Row::closed(sql, system, branch)?.into_iter().filter_map(fix).collect())
+) -> Result<Vec<String>, Error> {
+    let id = |Row { finding, .. }| finding.fix?.verified_on.map(|_| finding.summary.id.0);
+    Ok(Row::closed(sql, system, branch)?.into_iter().filter_map(id).collect())
 }
 
 /// The build on which the farm has verified a finding's fix, if it did so after the campaign `seen_in`,

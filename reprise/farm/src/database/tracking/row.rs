@@ -23,6 +23,12 @@ pub(super) struct Row {
     pub example: Option<FarmId>,
     /// If it has come back, the commit on which it had been fixed.
     pub good_on: Option<Commit>,
+    /// The farm's latest campaign when a sighting last opened it. Only later ones know to recheck it.
+    #[serde(default)]
+    pub opened_after: Option<FarmId>,
+    /// The commit of the latest campaign that has had it since, and did not ignore it.
+    #[serde(default)]
+    counted_on: Option<String>,
     users: BTreeMap<String, Had>,
     told: Told,
 }
@@ -55,6 +61,8 @@ pub(super) struct Sighting<'a> {
     /// Unless it is of no branch.
     pub commit: Option<&'a Commit>,
     pub at: i64,
+    /// The farm's latest campaign.
+    pub latest: FarmId,
 }
 
 impl Row {
@@ -74,8 +82,9 @@ impl Row {
             owner,
             muted_until,
         };
-        let (place, example, good_on, users, told) = Default::default();
-        Row { finding, place, example, good_on, users, told }
+        let (place, example, good_on, counted_on, users, told) = Default::default();
+        let opened_after = Some(seen.latest);
+        Row { finding, place, example, good_on, opened_after, counted_on, users, told }
     }
 
     pub fn read(sql: &mut Sql, query: &'static str, values: Vec<Value>) -> Result<Vec<Row>, Error> {
@@ -159,7 +168,19 @@ impl Row {
         if summary.shrunk && !summary.ignored {
             self.example = self.example.max(Some(seen.campaign));
         }
-        if seen.campaign >= self.finding.summary.campaign {
+        // One user's `--ignore` does not speak for a commit on which another hunt has failed.
+        let commit = seen.commit.map(|it| it.id.clone());
+        let last = self.finding.seen_on.as_ref().map(|(_, last)| &last.id);
+        let is_latest = seen.campaign >= self.finding.summary.campaign;
+        let replaces = match (summary.ignored, self.finding.summary.ignored) {
+            (true, false) if commit.is_some() && commit == self.counted_on => false,
+            (false, true) if commit.is_some() && commit.as_ref() == last => true,
+            _ => is_latest,
+        };
+        if !summary.ignored && (replaces || self.counted_on.is_none()) {
+            self.counted_on = commit;
+        }
+        if replaces {
             (self.finding.summary, self.place) = (summary, place);
         }
         let had = Had { seen_in: seen.campaign, rechecked: None };
@@ -198,6 +219,7 @@ impl Row {
             self.good_on = on_this_branch.map(|(_, commit)| commit);
             (finding.fix, finding.seen_on, finding.cause) = (None, None, None);
             finding.opened = seen.at;
+            (self.opened_after, self.counted_on) = (Some(seen.latest), None);
         }
         match (seen.commit, &self.good_on) {
             (None, _) => Ok(()),
@@ -254,7 +276,8 @@ impl Row {
         self.users.values().all(|had| had.rechecked.is_some_and(|(_, is_closed)| is_closed))
     }
 
-    /// Whether it is open, the branch has this commit, and it has shown only on earlier or lost ones.
+    /// Whether it is open, the head is known to contain this commit, and it has shown only on earlier or
+    /// lost ones.
     pub fn may_be_fixed_by(
         &self,
         sql: &mut Sql,
@@ -265,20 +288,23 @@ impl Row {
             return Ok(false);
         };
         match commits.has(sql, last)? {
-            true => Ok(commits.ancestry.follows(sql, commit, last)? && commits.has(sql, commit)?),
+            true => Ok(commits.is_in_head(sql, commit)? == Some(true)
+                && commits.is_after(sql, commit, last)?),
             false => commits.is_head(sql, commit),
         }
     }
 
-    /// Whether it has shown on a commit that is known to contain this one, which is then no fix.
+    /// Whether it has shown on a commit of its branch that is known to contain this one, which is then
+    /// no fix.
     pub fn has_outlived(
         &self,
         sql: &mut Sql,
-        ancestry: &mut Ancestry,
+        commits: &mut Commits<'_>,
         fix: &Commit,
     ) -> Result<bool, Error> {
         let Some((_, last)) = &self.finding.seen_on else { return Ok(false) };
-        Ok(ancestry.contains(sql, &last.id, &fix.id)? == Some(true))
+        Ok(commits.ancestry.contains(sql, &last.id, &fix.id)? == Some(true)
+            && commits.has(sql, last)?)
     }
 
     /// The closed ones of a branch.
@@ -292,13 +318,28 @@ impl Row {
         self.told.is_stale |= self.finding.muted_until.take().is_some();
     }
 
+    /// Whether an announcement is due. A finding that has shown only on commits which the branch lacks is
+    /// no news until the head has been judged.
+    pub fn has_news(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        now: i64,
+    ) -> Result<bool, Error> {
+        match (&self.finding.seen_on, &self.finding.unproven_on) {
+            _ if self.clone().take_news(now).is_empty() => Ok(false),
+            (Some((_, last)), None) if !self.told.is_open => commits.has(sql, last),
+            _ => Ok(true),
+        }
+    }
+
     /// What has not been announced, which then counts as announced.
     pub fn take_news(&mut self, now: i64) -> Vec<Event> {
         let (TrackedFinding { summary, opened, cause, fix, owner, muted_until, .. }, told) =
             (&self.finding, &self.told);
-        let is_ready = !summary.ignored
+        let is_ready = (!summary.ignored || self.counted_on.is_some())
             && self.finding.twin.is_none()
-            && (summary.shrunk || now - opened >= WAIT_FOR_SHRINKING);
+            && (self.example.is_some() || now - opened >= WAIT_FOR_SHRINKING);
         if muted_until.is_some() || !(told.is_open || (is_ready && fix.is_none())) {
             return Vec::new();
         }

@@ -3,7 +3,7 @@
 use super::Tracker;
 use super::commits::Commits;
 use super::row::{Row, Sighting};
-use crate::api::{DAY, Ending, FarmId, FindingSummary, Fix, Source};
+use crate::api::{DAY, Ending, FarmId, FindingSummary, Fix, Source, TrackedFinding};
 use crate::database::sql::{Json, values};
 use crate::database::state::Progress;
 use crate::database::{Error, read};
@@ -19,10 +19,10 @@ impl Tracker<'_> {
         }
         let (day, cpu) = (progress.submitted / 1000 / DAY, progress.cpu.as_secs());
         let query = "SELECT count(*) FROM history WHERE campaign = $1";
-        if self.followed.contains(&(system.clone(), branch.into()))
+        if let Some(package) = self.followed_package(system, branch)
             && !self.sql.one::<bool>(query, values![campaign])?
         {
-            self.reopen_those_without_fixes(system, branch)?;
+            self.reopen_those_without_fixes(system, branch, &package)?;
         }
         self.sql.change(
             "INSERT INTO history VALUES ($1, $2, $3, $4, $5, $6, $7)
@@ -34,7 +34,7 @@ impl Tracker<'_> {
         }
         let commit = source.as_ref().filter(|_| !branch.is_empty()).map(|it| &it.commit);
         let at = progress.finished.map_or(self.now, |finished| finished / 1000);
-        let seen = Sighting { campaign, owner, system, branch, commit, at };
+        let seen = Sighting { campaign, owner, system, branch, commit, at, latest: self.latest };
         let query = "SELECT state FROM tracked_findings WHERE system = $2 AND id IN (
                          SELECT id FROM findings WHERE campaign = $1
                          UNION SELECT finding FROM rechecks WHERE campaign = $1)
@@ -49,25 +49,52 @@ impl Tracker<'_> {
         if has_names {
             self.take_findings((&seen, commits), &mut rows)?;
         }
-        let mut changed = rows.into_iter().filter(|(key, row)| read.get(key) != Some(row));
-        changed.try_for_each(|(_, row)| self.save(row))
-    }
-
-    /// A fix holds on a followed branch only while that has its commit. Any hunt may show that it has not.
-    fn reopen_those_without_fixes(&mut self, system: &str, branch: &str) -> Result<(), Error> {
-        let query = "SELECT package FROM followed WHERE system = $1 AND branch = $2";
-        let package: String = self.sql.one(query, values![system, branch])?;
-        let mut commits = Commits::new(system, branch, &package);
-        for mut row in Row::closed(self.sql, system, branch)? {
-            if let Some(Fix { verified_on: Some((_, fix)), .. }) = &row.finding.fix
-                && (!commits.has(self.sql, fix)?
-                    || row.has_outlived(self.sql, &mut commits.ancestry, fix)?)
-            {
-                row.finding.fix = None;
-                self.save(row)?;
+        for (key, row) in rows.into_iter().filter(|(key, row)| read.get(key) != Some(row)) {
+            match read.get(&key).and_then(|it| it.finding.fix.as_ref()) {
+                Some(fix) if row.finding.fix.is_none() => self.reopen(row, fix, commits.package)?,
+                _ => self.save(row)?,
             }
         }
         Ok(())
+    }
+
+    /// A fix holds on a followed branch only while that has its commit. Any hunt may show that it has not.
+    fn reopen_those_without_fixes(
+        &mut self,
+        system: &str,
+        branch: &str,
+        package: &str,
+    ) -> Result<(), Error> {
+        let commits = &mut Commits::new(system, branch, package);
+        for mut row in Row::closed(self.sql, system, branch)? {
+            if let Some(fix) = row.finding.fix.take()
+                && let Some((_, commit)) = &fix.verified_on
+                && (!commits.has(self.sql, commit)?
+                    || row.has_outlived(self.sql, commits, commit)?)
+            {
+                self.reopen(row, &fix, package)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Saves a row that has lost this fix. Other branches lose it too, if they have it only from this one.
+    fn reopen(&mut self, row: Row, fix: &Fix, package: &str) -> Result<(), Error> {
+        let TrackedFinding { summary, system, branch, .. } = &row.finding;
+        if let Some((_, commit)) = fix.verified_on.as_ref().filter(|(on, _)| on == branch) {
+            for mut other in self.rows_of(&summary.id)? {
+                let it = &other.finding;
+                if it.system == *system
+                    && it.branch != *branch
+                    && it.fix.as_ref().is_some_and(|it| it.verified_on == fix.verified_on)
+                    && !Commits::new(system, &it.branch, package).has(self.sql, commit)?
+                {
+                    other.finding.fix = None;
+                    self.save(other)?;
+                }
+            }
+        }
+        self.save(row)
     }
 
     fn take_findings(

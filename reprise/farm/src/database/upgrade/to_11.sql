@@ -1,5 +1,8 @@
 -- From layout 10 to 11.
 
+-- Waits for a coordinator of the earlier version to end its transaction.
+UPDATE farm SET layout = 11;
+
 -- It is not known which failures an earlier verdict has covered, so hunts recheck them all.
 ALTER TABLE comparisons ADD COLUMN covered TEXT NOT NULL DEFAULT '{}';
 
@@ -32,5 +35,3 @@ INSERT INTO heads SELECT system, branch, package, id, time, campaign FROM (
         row_number() OVER (PARTITION BY system, branch, package ORDER BY time DESC, id DESC) AS place
     FROM commits
 ) AS ranked WHERE place = 1;
-
-UPDATE farm SET layout = 11;

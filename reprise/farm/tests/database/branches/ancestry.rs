@@ -92,7 +92,7 @@ fn with_a_gap_and_a_wrong_clock(database: TestDatabase) -> Team {
 
 #[test]
 #[should_panic(expected = "fixed by an ancestor")]
-fn known_issue_times_order_commits_across_a_gap_in_their_ancestry() {
+fn known_issue_times_order_commits_across_a_gap_if_no_remote_can_be_asked() {
     let team = with_a_gap_and_a_wrong_clock(TestDatabase::sqlite());
     assert!(team.on("main").fix.is_none(), "fixed by an ancestor");
 }

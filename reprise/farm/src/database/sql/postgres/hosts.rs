@@ -4,12 +4,13 @@
 //! receiver that `synchronous_standby_names` matches, even one that can never be promoted.
 
 use super::TIMEOUT;
+use super::following::Following;
 use super::servers::Servers;
 use super::standing::{Probe, Standing};
 use crate::database::Error;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -39,6 +40,8 @@ pub(super) struct Hosts {
 
 struct Heard {
     answers: Vec<Answer>,
+    /// Of each host, on the latest timeline.
+    following: Vec<Following>,
     /// The latest on which any host has taken writes, unless that promotion was undone.
     timeline: u32,
     /// The host that was first seen on it.
@@ -61,6 +64,7 @@ impl Hosts {
         let none = Answer { standing: Standing::Unknown, round: 0, is_awaited: true };
         let heard = Heard {
             answers: vec![none; servers.count()],
+            following: vec![Following::default(); servers.count()],
             timeline: 0,
             promoted: 0,
             acknowledged: 0,
@@ -145,6 +149,7 @@ impl Heard {
     fn saw(&mut self, host: usize, timeline: u32) {
         if timeline > self.timeline {
             (self.promoted, self.timeline) = (host, timeline);
+            self.following.fill(Following::default());
             self.answers[host].standing = Standing::Unknown;
         }
     }
@@ -193,14 +198,34 @@ impl Heard {
         self.are_proxies &= !are_distinct;
         if let Some(primary) = self.after_undone_promotion() {
             (self.promoted, self.timeline) = primary;
+            self.following.fill(Following::default());
+        }
+        self.compare_places(host);
+    }
+
+    fn compare_places(&mut self, host: usize) {
+        if let Standing::Standby { received, .. } = self.answers[host].standing {
+            self.following[host].hear_standby(received, Instant::now());
+        }
+        for answer in &self.answers {
+            if let Standing::Primary(primary) = &answer.standing
+                && primary.timeline == self.timeline
+            {
+                self.following
+                    .iter_mut()
+                    .for_each(|it| it.hear_primary(primary.flushed, primary.asked));
+            }
         }
     }
 
     fn is_on_standby(&self, timeline: u32, place: i64) -> bool {
         let standings = || self.answers.iter().map(|it| &it.standing);
         let closed = standings().filter(|it| matches!(it, Standing::Closed)).count();
-        standings().any(|standing| match standing {
-            Standing::Standby { received, .. } => *received >= place,
+        standings().zip(&self.following).any(|(standing, following)| match standing {
+            Standing::Standby { received, received_on: Some(on), .. } => {
+                *on == timeline && *received >= place
+            }
+            Standing::Standby { .. } => following.credible >= place,
             Standing::Primary(it) if it.timeline == timeline => {
                 // Nobody can be asked about these, so there must be a standby for each. One that
                 // runs need not be attached, so there must be no name left for another receiver.

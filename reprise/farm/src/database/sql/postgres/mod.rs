@@ -3,6 +3,7 @@
 //! The asynchronous driver is used from blocking code, because only that way can every wait have a
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
+mod following;
 mod hosts;
 mod keepalive;
 mod options;
@@ -13,7 +14,7 @@ mod standing;
 mod tls;
 mod verifier;
 
-use super::{Backend, COMMIT, Connection, Dialect, ROLLBACK, Row, Statement, Value, values};
+use super::{Backend, COMMIT, Connection, Dialect, ROLLBACK, Row, Sql, Statement, Value, values};
 use crate::database::{Error, Trust};
 use bytes::BytesMut;
 use futures_util::FutureExt;
@@ -129,6 +130,22 @@ impl Backend for Postgres {
             true => known.insert(self.servers.names()),
             false => known.remove(&self.servers.names()),
         };
+    }
+
+    /// A dump keeps none of this. A copy of the files keeps all but the port and, if promoted, the timeline.
+    fn home(&self, sql: &mut Sql) -> Result<String, Error> {
+        let query =
+            "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID), current_setting('port')),
+                         CAST(has_function_privilege('pg_control_system()', 'EXECUTE') AS INTEGER)
+                             + CAST(0 AS BIGINT)
+                     FROM pg_database WHERE datname = current_database()";
+        let (mut home, may_ask): (String, bool) = sql.one(query, values![])?;
+        if may_ask {
+            let query = "SELECT concat_ws(' ', '', system_identifier,
+                             left(pg_walfile_name(pg_current_wal_lsn()), 8)) FROM pg_control_system()";
+            home += &sql.one::<String>(query, values![])?;
+        }
+        Ok(home)
     }
 
     fn dialect(&self) -> &'static Dialect {

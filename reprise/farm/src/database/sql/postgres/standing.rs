@@ -5,6 +5,7 @@ use super::in_time;
 use super::servers::Servers;
 use crate::database::Error;
 use std::sync::Arc;
+use std::time::Instant;
 use tokio::time::timeout;
 use tokio_postgres::{Client, Statement};
 
@@ -27,7 +28,9 @@ const STANDING: &str = r#"WITH receivers AS (
          HAVING bool_and(state IS NULL AND is_physical
                          AND application_name NOT IN ('pg_receivewal', 'pg_basebackup', 'barman_receive_wal'))),
         CAST(pg_postmaster_start_time() AS TEXT),
-        (SELECT count(*) FROM names HAVING bool_and(name <> '*'))"#;
+        (SELECT count(*) FROM names HAVING bool_and(name <> '*')),
+        (SELECT received_tli FROM pg_stat_wal_receiver),
+        CASE WHEN NOT pg_is_in_recovery() THEN CAST(pg_current_wal_flush_lsn() - '0/0' AS BIGINT) END"#;
 
 /// The latest timeline of which a standby has replayed anything.
 const REPLAYED: &str = "SELECT greatest(timeline_id, min_recovery_end_timeline)
@@ -46,6 +49,8 @@ pub(super) enum Standing {
     /// It has the log up to this place.
     Standby {
         received: i64,
+        /// The timeline of that place, unless it is hidden from the farm's role.
+        received_on: Option<u32>,
         /// Known only if that was asked for, and it follows a server.
         timeline: Option<u32>,
     },
@@ -57,6 +62,9 @@ pub(super) struct Writable {
     pub timeline: u32,
     /// Tells it from other servers.
     pub started: String,
+    /// Its own log went no further than this place when it was asked.
+    pub flushed: i64,
+    pub asked: Instant,
     /// It shows that a standby has the log up to this place.
     pub replicated: i64,
     /// The senders that may confirm a commit, if it hides what they serve and each may serve a standby.
@@ -78,7 +86,7 @@ impl Probe {
 
     pub async fn ask(&mut self, with_timeline: bool) -> Standing {
         let mut standing = self.ask_standing().await;
-        if let Standing::Standby { received: 1.., timeline } = &mut standing
+        if let Standing::Standby { received: 1.., timeline, .. } = &mut standing
             && with_timeline
             && let Some((client, _)) = &self.open
             && let Ok(row) = in_time(client.query_one(REPLAYED, &[])).await
@@ -108,16 +116,21 @@ impl Probe {
 
     /// Keeps the connection if it works.
     async fn ask_over(&mut self, (client, query): (Client, Statement)) -> Result<Standing, Error> {
+        let asked = Instant::now();
         let row = in_time(client.query_one(&query, &[])).await?;
         self.open = Some((client, query));
-        let [received, replicated] = [1, 2].map(|it| row.get::<_, Option<i64>>(it).unwrap_or(0));
+        let [received, replicated, flushed] =
+            [1, 2, 7].map(|it| row.get::<_, Option<i64>>(it).unwrap_or(0));
         let Some(timeline) = row.get(0) else {
-            return Ok(Standing::Standby { received, timeline: None });
+            let received_on = row.get::<_, Option<i32>>(6).map(|it| it as u32);
+            return Ok(Standing::Standby { received, received_on, timeline: None });
         };
         Ok(Standing::Primary(Writable {
             timeline: u32::from_str_radix(timeline, 16)
                 .map_err(|error| Error::Unavailable(error.to_string()))?,
             started: row.get(4),
+            flushed,
+            asked,
             replicated,
             hidden: row.get::<_, Option<_>>(3).unwrap_or_default(),
             names: row.get::<_, Option<i64>>(5).map(|it| it as usize),

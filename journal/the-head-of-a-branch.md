@@ -1,0 +1,25 @@
+# The head of a branch
+
+## The problem
+
+The farm first ordered commits by their times, and then by their parents. Both times it inferred where a branch is from what was hunted. An outside check then got a false `fixed` from a late job of an amended commit, and another from a stale clone after a reset.
+No inference can be right. To the farm, a late job of a replaced commit looks like a rewrite that keeps old dates, and a stale clone of a dropped commit looks like a new push.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| One more rule of inference for each case | Rejected: each pair above has the same inputs, and needs different answers. |
+| Coordinators read the repository | Not built. They would need its address and a credential, and a way out of their network. |
+| Close no finding across a gap in the ancestry | Not built. Shallow CI would close none after a push of several commits. |
+| **Each hunt asks its remote** | Chosen. |
+
+## The rule
+
+The head is the commit that a remote, or a reset, has last vouched for, once the farm has its build. It gives way only to newer evidence. A finding's state is about that head: only a commit that the head is known to contain closes it, a late sighting has the head judged, and other branches keep a fix only as long as the followed one does.
+
+Two stricter designs failed on paper. If a remote could take the head back to an ancestor, so could any mirror that lags; that still takes `--reset`. If only a tip could become the head, a bot that adds a commit to each push would keep it still for good.
+
+## What it costs, and what is left
+
+One `git ls-remote` for each hunt of a branch, or up to 10 s if the remote is silent. Where none can be asked, the old inference remains, and wrong times across a gap still mislead it. A fork that a user's branch tracks is believed as if it were the team's.

@@ -1,0 +1,114 @@
+//! Which commit a branch is at.
+//!
+//! Hunts come late, from stale clones and in any order, so that a commit is hunted says little. The head
+//! is what the remote, or a reset, has last vouched for. It gives way only to what is newer than that.
+//! Commits' times decide only where no hunt could ask. See journal/the-head-of-a-branch.md.
+
+use super::ancestry::Ancestry;
+use super::commits::Commits;
+use crate::api::{Commit, FarmId, Source};
+use crate::database::sql::Sql;
+use crate::database::{Error, read};
+
+/// A row of the table `heads`.
+#[derive(Clone)]
+pub(super) struct Pointer {
+    pub commit: Commit,
+    /// As in the source of the campaign `since`, which moved it here.
+    pub tip_at: i64,
+    pub since: FarmId,
+}
+
+impl Pointer {
+    /// Where the branch is after a hunt, whose source is not on record yet.
+    pub fn after(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        hunt: &Source,
+    ) -> Result<Commit, Error> {
+        if let Some(tip) = hunt.tip.as_ref().filter(|_| hunt.tip_at >= self.tip_at) {
+            let mut tip = Commit { id: tip.clone(), time: hunt.commit.time };
+            let known = commits.find(sql, &tip)?;
+            if known.is_some() || tip.id == hunt.commit.id {
+                tip.time = known.as_ref().map_or(tip.time, |(time, ..)| *time);
+                let is_behind = self.is_past(sql, commits, &tip, known.map(|(.., first)| first))?;
+                return Ok(if is_behind { self.commit.clone() } else { tip });
+            }
+        }
+        if self.gives_way(sql, commits, hunt)? {
+            self.across_filled_gap(sql, commits, hunt.commit.clone())
+        } else if self.voucher(sql)?.is_some_and(|it| it.is_reset) {
+            Ok(self.commit.clone())
+        } else {
+            self.across_filled_gap(sql, commits, self.commit.clone())
+        }
+    }
+
+    /// Whether the branch has moved on from a commit that was first hunted in this campaign. A remote that
+    /// names such a tip may be a mirror or a fork that lags, so going back takes a reset.
+    fn is_past(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        tip: &Commit,
+        first: Option<FarmId>,
+    ) -> Result<bool, Error> {
+        Ok(match commits.ancestry.contains(sql, &self.commit.id, &tip.id)? {
+            Some(answer) => answer,
+            None => first.is_some_and(|it| it < self.since) && self.voucher(sql)?.is_some(),
+        })
+    }
+
+    /// Whether a hunt whose commit no remote vouches for is of a later state of the branch.
+    fn gives_way(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        hunt: &Source,
+    ) -> Result<bool, Error> {
+        let (head, commit, voucher) = (&self.commit, &hunt.commit, self.voucher(sql)?);
+        let tip_at = if hunt.allows_tip(commit) { hunt.tip_at } else { 0 };
+        let is_outdated = voucher.is_some() && tip_at.max(commit.time) <= self.tip_at;
+        if commits.ancestry.contains(sql, &commit.id, &head.id)? == Some(true) {
+            return Ok(!(is_outdated && voucher.is_some_and(|it| it.is_reset)));
+        }
+        let is_new = commits.find(sql, commit)?.is_none();
+        let seems_later = (commit.time, tip_at) >= (head.time, self.tip_at);
+        let is_fresher = tip_at > self.tip_at;
+        Ok(match commits.ancestry.contains(sql, &head.id, &commit.id)? {
+            _ if is_outdated => false,
+            Some(true) => false,
+            // A rewrite may keep the commits' old times.
+            Some(false) if is_new => {
+                (seems_later || is_fresher) && commits.descendants(sql, commit)?.is_empty()
+            }
+            Some(false) => commit.time > head.time && is_fresher,
+            None => is_new && seems_later,
+        })
+    }
+
+    /// The source that moved it here, unless that was by inference.
+    fn voucher(&self, sql: &mut Sql) -> Result<Option<Source>, Error> {
+        let source = read::progress(sql, self.since)?.source;
+        Ok(source.filter(|it| it.is_reset || it.tip.as_ref() == Some(&self.commit.id)))
+    }
+
+    /// A hunt may have filled the gap between this and a commit that only seemed earlier.
+    fn across_filled_gap(
+        &self,
+        sql: &mut Sql,
+        commits: &mut Commits<'_>,
+        mut head: Commit,
+    ) -> Result<Commit, Error> {
+        let mut on_record = Ancestry::of(commits.system);
+        for other in commits.descendants(sql, &head)? {
+            if on_record.contains(sql, &other.id, &self.commit.id)?.is_none()
+                && commits.ancestry.contains(sql, &other.id, &head.id)? == Some(true)
+            {
+                head = other;
+            }
+        }
+        Ok(head)
+    }
+}

@@ -1,0 +1,165 @@
+//! A branch is as its remote says, and its findings are as on its head, whoever hunts what and when.
+
+use super::*;
+use reprise_campaign::IgnoredFinding;
+
+on_both_databases!(
+    a_late_hunt_of_an_amended_commit_fixes_nothing,
+    a_late_hunt_of_an_amended_commit_announces_only_what_the_head_has,
+    a_hunt_of_a_dropped_commit_does_not_undo_a_reset,
+    a_finding_stays_closed_after_a_reset_to_before_its_bug,
+    the_remote_orders_commits_across_a_gap,
+    a_branch_moves_on_though_no_hunt_is_of_its_tip,
+    a_remote_that_lags_does_not_take_a_branch_back,
+    a_fix_that_is_lost_or_undone_closes_nothing_on_other_branches,
+    the_standing_hunt_reopens_a_finding_whose_fix_is_reverted,
+    a_colleagues_ignore_does_not_hold_back_the_news,
+    announcements_that_keep_failing_hold_up_no_other,
+);
+
+impl Team {
+    /// Hunts the first commit of a [`line`] with this build, when the remote has just named `tip`.
+    fn vouched(&mut self, build: i64, history: &[i64], tip: i64) {
+        let now = 1000 + self.farm.db.campaigns().unwrap().len() as i64;
+        self.submit("ann", build, |it, source| {
+            it.goal.seeds = "0..10".parse().unwrap();
+            (source.commit, source.parents) = (commit(history[0]), line(history));
+            (source.tip, source.tip_at) = (Some(commit(tip).id), now);
+        });
+        (0..2).for_each(|_| self.work());
+    }
+
+    fn reset(&mut self, number: i64) {
+        self.submit("ci", number, |_, source| (source.is_reset, source.tip_at) = (true, 100));
+        self.work();
+    }
+}
+
+fn following(database: TestDatabase) -> Team {
+    let mut team = Team::new(database);
+    team.follow(0);
+    team
+}
+
+fn a_late_hunt_of_an_amended_commit_fixes_nothing(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(3, &[3, 0], 3);
+    team.vouched(8, &[8, 0], 3);
+    assert_eq!((team.head(), team.on("main").fix), (commit(3).id, None));
+    team.vouched(8, &[8, 0], 8);
+    assert_eq!(team.news(), ["found", "bisected", "fixed"]);
+}
+
+fn a_late_hunt_of_an_amended_commit_announces_only_what_the_head_has(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(8, &[8, 0], 8);
+    team.vouched(3, &[3, 0], 8);
+    assert_eq!((team.on("main").fix.is_some(), team.news()), (true, vec![]));
+
+    let mut team = following(TestDatabase::sqlite());
+    team.vouched(6, &[6, 0], 6);
+    team.vouched(3, &[3, 0], 6);
+    assert_eq!((team.on("main").fix, &*team.news()[0]), (None, "found"));
+}
+
+fn a_hunt_of_a_dropped_commit_does_not_undo_a_reset(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    team.reset(5);
+    team.news();
+    // One names the commit by its hash alone, and one is from a stale clone.
+    team.submit("bob", 8, |_, source| source.commit.time = 200);
+    team.submit("bob", 8, |_, source| (source.parents, source.tip_at) = (line(&[8, 5]), 50));
+    team.vouched(8, &[8, 5], 5);
+    team.push(5);
+    assert_eq!((team.head(), team.on("main").fix, team.news()), (commit(5).id, None, vec![]));
+    team.vouched(8, &[8, 5], 8);
+    assert_eq!(team.news(), ["fixed"]);
+}
+
+fn a_finding_stays_closed_after_a_reset_to_before_its_bug(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(3, &[3, 2, 0], 3);
+    team.reset(2);
+    team.push(2);
+    assert_eq!(team.news(), ["found", "bisected", "fixed"]);
+}
+
+/// Commit 3 has the bug, and an earlier time than its grandparent 21.
+fn the_remote_orders_commits_across_a_gap(database: TestDatabase) {
+    let (early, late) = ((1, [21, 0]), (3, [3, 2]));
+    let mut databases = [database].into_iter();
+    for jobs in [
+        [(late, 3), (early, 3)],
+        [(late, 3), (early, 4)],
+        [(early, 21), (late, 3)],
+        [(early, 21), (late, 4)],
+    ] {
+        let mut team = following(databases.next().unwrap_or_else(TestDatabase::sqlite));
+        jobs.iter().for_each(|((build, history), tip)| team.vouched(*build, history, *tip));
+        assert_eq!(team.on("main").fix, None, "{jobs:?}");
+    }
+}
+
+/// A bot adds a commit to each push, and CI skips that.
+fn a_branch_moves_on_though_no_hunt_is_of_its_tip(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(1, &[1, 0], 1);
+    for number in [20, 22, 24] {
+        team.vouched(2, &[number, if number == 20 { 1 } else { number - 1 }], number + 1);
+        assert_eq!(team.head(), commit(number).id);
+    }
+}
+
+fn a_remote_that_lags_does_not_take_a_branch_back(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(1, &[1, 0], 1);
+    team.vouched(3, &[3, 2], 3);
+    for history in [[1, 0], [2, 1]] {
+        team.vouched(history[0], &history, history[0]);
+        assert_eq!((team.head(), team.on("main").fix), (commit(3).id, None));
+    }
+}
+
+fn a_fix_that_is_lost_or_undone_closes_nothing_on_other_branches(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.hunt("bob", 5, "release");
+    for (build, history) in [(8, [8, 5]), (6, [20, 5]), (8, [21, 20]), (9, [22, 21])] {
+        team.vouched(build, &history, history[0]);
+        assert_eq!(["main", "release"].map(|it| team.on(it).fix.is_some()), [build == 8; 2]);
+    }
+}
+
+fn the_standing_hunt_reopens_a_finding_whose_fix_is_reverted(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    for history in [[8, 5], [9, 8]] {
+        team.submit("ci", history[0], |_, source| source.parents = line(&history));
+        team.work();
+        assert_eq!(team.on("main").fix.is_some(), history[0] == 8);
+    }
+}
+
+fn a_colleagues_ignore_does_not_hold_back_the_news(database: TestDatabase) {
+    let mut team = following(database);
+    let own = team.hunt("bob", 3, "topic");
+    let finding = team.farm.db.export(own).unwrap().findings.remove(0).0;
+    let ignored = IgnoredFinding::by_symptom(finding.id.clone(), finding.failure_type.clone());
+    for (owner, ignored) in [("ci", vec![]), ("bob", vec![ignored])] {
+        team.submit(owner, 3, |it, _| {
+            it.goal.seeds = "0..10".parse().unwrap();
+            it.goal.ignore_too(ignored.clone());
+        });
+    }
+    (0..2).for_each(|_| team.work());
+    assert!(!team.on("main").summary.ignored);
+    assert_eq!(team.news(), ["found", "bisected"]);
+}
+
+fn announcements_that_keep_failing_hold_up_no_other(database: TestDatabase) {
+    let team = with_a_finding(database);
+    let [first, second] = [(); 2].map(|()| {
+        team.farm.pass(Duration::from_secs(700));
+        team.farm.db.take_announcement().unwrap().unwrap().id
+    });
+    assert!(first < second);
+}
