@@ -229,6 +229,17 @@ fn a_branch_is_where_git_has_it_once_that_commit_has_been_hunted() {
 }
 
 #[test]
+#[should_panic(expected = "the fork speaks for the team")]
+fn known_issue_a_branch_that_tracks_a_fork_passes_for_the_teams() {
+    let team = Repository::new();
+    team.git("commit --allow-empty -m one");
+    let fork = checkout_of(&team, &team.git("rev-parse HEAD"), 99);
+    fork.git("commit --allow-empty -m unmerged");
+    let clone = checkout_of(&fork, &fork.git("rev-parse HEAD"), 99);
+    assert_eq!(clone.branch(&[]), "", "the fork speaks for the team");
+}
+
+#[test]
 fn a_checkout_that_git_refuses_is_an_error() {
     assert_eq!(Repository::new().read(None, None).unwrap(), None);
     let clone = clone_of_one_commit();
