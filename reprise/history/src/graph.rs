@@ -64,10 +64,25 @@ impl<Label: Copy> Graph<Label> {
         self.0.add_edge(NodeIndex::new(from), NodeIndex::new(to), label);
     }
 
-    /// Finds a cycle if there is any. It has the fewest hops, unless the search for that is long.
-    pub fn shortest_cycle(&self) -> Option<Vec<Hop<Label>>> {
+    /// The groups of nodes that cycles join.
+    fn components(&self) -> Vec<Vec<NodeIndex>> {
         let mut components = kosaraju_scc(&self.0);
         components.retain(|nodes| nodes.iter().filter(|&&it| !self.0[it]).count() > 1);
+        components
+    }
+
+    /// Tells whether two nodes lie on one cycle.
+    pub fn on_one_cycle(&self) -> impl Fn(usize, usize) -> bool + use<Label> {
+        let mut groups = vec![None; self.0.node_count()];
+        for (number, nodes) in self.components().into_iter().enumerate() {
+            nodes.iter().for_each(|node| groups[node.index()] = Some(number));
+        }
+        move |one, other| groups[one].is_some() && groups[one] == groups[other]
+    }
+
+    /// Finds a cycle if there is any. It has the fewest hops, unless the search for that is long.
+    pub fn shortest_cycle(&self) -> Option<Vec<Hop<Label>>> {
+        let mut components = self.components();
         components.sort_by_key(|nodes| (nodes.len(), nodes.iter().min().copied()));
         let mut is_candidate = vec![false; self.0.node_count()];
         let (mut best, mut work) = (None::<Vec<_>>, 0);

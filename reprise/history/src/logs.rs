@@ -8,8 +8,8 @@ use crate::report::{Checked, Failure, require};
 use crate::run::Run;
 use indexmap::IndexMap;
 use petgraph::unionfind::UnionFind;
-use rustc_hash::{FxBuildHasher, FxHashMap};
-use std::collections::BTreeMap;
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use std::collections::{BTreeMap, VecDeque};
 
 #[derive(Default)]
 struct Reader {
@@ -17,6 +17,13 @@ struct Reader {
     watch: Option<CallId>,
     /// Its items in the order in which they first came, each with the call that brought it.
     items: IndexMap<WriteId, CallId, FxBuildHasher>,
+    /// The items that it saw within a window of loss. It is not owed them again. But they may have
+    /// been lost and sent anew, so that sight says nothing of their places.
+    glimpsed: FxHashSet<WriteId>,
+    /// The places in `items` just before which such an item may belong.
+    gaps: FxHashSet<usize>,
+    /// Every item that came, with its call and the last call before it that brought nothing.
+    deliveries: Vec<(WriteId, CallId, Option<CallId>)>,
     /// Its last call that brought nothing.
     caught_up: Option<CallId>,
     /// When its first call began.
@@ -42,16 +49,16 @@ struct Log {
 }
 
 pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
-    let logs = gather(run, promised.contains(&Delivery::AtMostOnce))?;
-    let is_ordered = promised.contains(&Delivery::Ordered);
+    let logs =
+        gather(run, promised.contains(&Delivery::AtMostOnce) && run.seeks("duplicated item"))?;
     let mut has_final_reads = true;
     for log in logs.values().filter(|log| !log.items.is_empty()) {
-        if is_ordered {
-            log.check_order(run)?;
-        } else if promised.contains(&Delivery::OrderedBySender) {
-            log.readers.values().try_for_each(|reader| reader.check_order_by_sender(run))?;
+        let is_ordered =
+            promised.contains(&Delivery::Ordered) && run.holds(log.check_order(run))?;
+        if !is_ordered && promised.contains(&Delivery::OrderedBySender) {
+            run.holds(log.readers.values().try_for_each(|it| it.check_order_by_sender(run)))?;
         }
-        if promised.contains(&Delivery::AtLeastOnce) {
+        if promised.contains(&Delivery::AtLeastOnce) && run.seeks("lost item") {
             has_final_reads &= log.check_nothing_is_lost(run, is_ordered)?;
             if is_ordered {
                 log.check_readers_agree(run)?;
@@ -62,7 +69,7 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
     }
     let mut readers = logs.values().flat_map(|log| log.readers.values());
     require(
-        readers.any(|it| !it.items.is_empty()),
+        readers.any(|it| !it.items.is_empty() || !it.glimpsed.is_empty()),
         "no item was delivered; have a client call `poll`",
     )?;
     require(
@@ -97,7 +104,7 @@ fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
             reader.caught_up = Some(call);
         }
         for &item in history.output(call) {
-            let item = run.source(call, run.subject(call), item)?;
+            let Some(item) = run.source(call, run.subject(call), item)? else { continue };
             log.note(run, item, call);
             if at_most_once
                 && run.confirmed[call].is_some()
@@ -111,19 +118,47 @@ fn gather(run: &Run, at_most_once: bool) -> Checked<BTreeMap<Word, Log>> {
                 ));
             }
             let reader = log.readers.entry(name(call)).or_default();
-            if *reader.items.entry(item).or_insert(call) == call {
-                reader.awaited.extend(reader.caught_up.map(|empty| (item, empty)));
-            }
+            reader.deliveries.push((item, call, reader.caught_up));
         }
     }
     for Log { items, readers } in logs.values_mut() {
         items.sort_by(|_, a, _, b| a.sent.cmp(&b.sent));
-        readers.values_mut().for_each(|it| it.items.retain(|item, _| items.contains_key(item)));
+        for reader in readers.values_mut() {
+            reader.deliveries.retain(|it| items.contains_key(&it.0));
+            reader.place_items(run, at_most_once);
+        }
     }
     Ok(logs)
 }
 
 impl Reader {
+    /// A glimpsed item that comes again may be a mere repeat. It takes a place only if nothing may
+    /// repeat, or if the order is the same whichever of the two counts.
+    fn place_items(&mut self, run: &Run, at_most_once: bool) {
+        let mut just_glimpsed = VecDeque::new();
+        for (item, call, empty) in std::mem::take(&mut self.deliveries) {
+            if self.items.contains_key(&item) {
+                continue;
+            }
+            if run.confirmed[call].is_none() {
+                just_glimpsed.extend(self.glimpsed.insert(item).then_some(item));
+                self.gaps.insert(self.items.len());
+                continue;
+            }
+            let is_in_turn = just_glimpsed.pop_front() == Some(item);
+            if !is_in_turn {
+                just_glimpsed.clear();
+            }
+            if !self.glimpsed.contains(&item) {
+                self.awaited.extend(empty.map(|empty| (item, empty)));
+            } else if !is_in_turn && !at_most_once {
+                self.gaps.insert(self.items.len());
+                continue;
+            }
+            self.items.insert(item, call);
+        }
+    }
+
     fn check_order_by_sender(&self, run: &Run) -> Checked {
         let mut newest = FxHashMap::default();
         for (&item, &poll) in &self.items {
@@ -182,9 +217,9 @@ impl Log {
         let (items, count) = (&self.items, self.items.len());
         let place = |item| items.get_index_of(item).expect("readers keep only sure items");
         let (mut stretches, mut neighbours) = (UnionFind::new(count), Vec::new());
-        for Reader { items, .. } in self.readers.values() {
-            for (first, (next, &poll)) in items.keys().zip(items.iter().skip(1)) {
-                if stretches.union(place(first), place(next)) {
+        for Reader { items, gaps, .. } in self.readers.values() {
+            for (first, (at, (next, &poll))) in items.keys().zip(items.iter().enumerate().skip(1)) {
+                if !gaps.contains(&at) && stretches.union(place(first), place(next)) {
                     neighbours.push((place(first), place(next), poll));
                 }
             }
@@ -203,12 +238,16 @@ impl Log {
             for reader in self.readers.values() {
                 let ends = reader.items.first().zip(reader.items.last());
                 let Some(((first, &poll), (last, _))) = ends else { continue };
-                if let Some(&owed) = suffixes.get(self.first_owed(run, reader)) {
+                if let Some(&owed) = suffixes.get(self.first_owed(run, reader))
+                    && !reader.gaps.contains(&0)
+                {
                     graph.add_edge(nodes[place(first)], owed, reader.watch.or(Some(poll)));
                 }
                 let Some(empty) = reader.caught_up.filter(|&it| poll < it) else { continue };
                 let is_due = |&it: &usize| run.converged(items[it].known.0) < run.began(empty);
-                if let Some(&due) = prefixes[..by_age.partition_point(is_due)].last() {
+                if let Some(&due) = prefixes[..by_age.partition_point(is_due)].last()
+                    && !reader.gaps.contains(&reader.items.len())
+                {
                     graph.add_edge(due, nodes[place(last)], Some(empty));
                 }
             }
@@ -276,7 +315,8 @@ impl Log {
             let proof = |known| passed(known).or(caught_up(known));
             let owed = self.items[start..].iter().zip(&earliest[start..]);
             for ((&item, &Item { known, .. }), _) in owed.take_while(|it| proof(*it.1).is_some()) {
-                if let Some(poll) = proof(known.0).filter(|_| !reader.items.contains_key(&item)) {
+                let has_come = reader.items.contains_key(&item) || reader.glimpsed.contains(&item);
+                if let Some(poll) = proof(known.0).filter(|_| !has_come) {
                     return Err(lost(run, item, reader.watch.into_iter().chain([known.1, poll])));
                 }
                 has_final_read |= caught_up(known.0).or(passed(run.converged(known.0))).is_some();
@@ -315,8 +355,9 @@ impl Log {
         for reader in self.readers.values() {
             // `None` is the beginning of the log.
             let mut previous = reader.watch.is_none().then_some(None);
-            for (&item, &poll) in &reader.items {
-                let Some(previous) = previous.replace(Some(item)) else { continue };
+            for (at, (&item, &poll)) in reader.items.iter().enumerate() {
+                let previous = previous.replace(Some(item)).filter(|_| !reader.gaps.contains(&at));
+                let Some(previous) = previous else { continue };
                 for (neighbours, of, own) in
                     [(&mut after, previous, Some(item)), (&mut before, Some(item), previous)]
                 {
@@ -335,7 +376,7 @@ impl Log {
         let skipped_at_start = |reader: &Reader| {
             let (watch, (&first, &poll)) = (reader.watch?, reader.items.first()?);
             let &(previous, other_poll) = before.get(&Some(first))?;
-            let joined = run.confirmed[watch]?;
+            let joined = run.confirmed[watch].filter(|_| !reader.gaps.contains(&0))?;
             let owed = previous.filter(|it| joined < self.items[it].sent)?;
             Some(lost(run, owed, [watch, poll, other_poll].into_iter()))
         };

@@ -55,10 +55,11 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
     let mut taken_for_good = vec![None; run.write_count()];
     for call in run.calls(Verb::Dequeue) {
         for (place, &item) in run.history.output(call).iter().enumerate() {
-            let item = run.source(call, run.subject(call), item)?;
+            let Some(item) = run.source(call, run.subject(call), item)? else { continue };
             if run.confirmed[call].is_some()
                 && let Some(other) = taken_for_good[item].replace(call)
                 && promised.contains(&Delivery::AtMostOnce)
+                && run.seeks("duplicated item")
             {
                 let summary = format!("`{}` was delivered twice.", run.value(item));
                 return Err(run.anomaly(
@@ -74,8 +75,8 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
         }
     }
     let unreturned = Unreturned::new(run);
-    let overtaken =
-        order_of_sending(promised).map(|it| overtakings(run, &taken, it)).unwrap_or_default();
+    let order = order_of_sending(promised).filter(|_| run.seeks("reordered items"));
+    let overtaken = order.map(|it| overtakings(run, &taken, it)).unwrap_or_default();
     let may_repeat = !promised.contains(&Delivery::AtMostOnce);
     for (&queue, overtakings) in &overtaken {
         // An item that seems overtaken may first have come in a reply that was lost.
@@ -87,7 +88,7 @@ pub fn check(run: &Run, promised: &[Delivery]) -> Checked {
             }
         }
     }
-    if promised.contains(&Delivery::AtLeastOnce) {
+    if promised.contains(&Delivery::AtLeastOnce) && run.seeks("lost item") {
         check_nothing_is_lost(run, &taken, &unreturned, overtaken)?;
     }
     require(

@@ -20,8 +20,14 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
     for call in run.confirmed_calls(Verb::Read).chain(run.confirmed_calls(Verb::Swap)) {
         for (&key, &value) in history.arguments(call).iter().zip(history.output(call)) {
             let write = (history.text(value) != NIL).then(|| run.source(call, key, value));
-            let write = write.transpose()?;
+            let write = match write.transpose()? {
+                Some(None) => continue,
+                write => write.flatten(),
+            };
             if let Some(write) = write.filter(|&it| is_refused_swap(run, run.writer(it))) {
+                if !run.seeks("impossible read") {
+                    continue;
+                }
                 let summary =
                     format!("`{}` was read, but its swap did not write.", run.value(write));
                 return Err(run.anomaly("impossible read", summary, [run.writer(write), call]));
@@ -43,6 +49,16 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
 fn is_refused_swap(run: &Run, call: CallId) -> bool {
     run.history.calls[call].verb == Verb::Swap
         && run.history.output(call).iter().any(|&found| found != run.history.arguments(call)[1])
+}
+
+/// The name of the anomaly that breaks a guarantee, and what a call then goes back behind.
+pub fn anomaly_of(guarantee: Guarantee) -> (&'static str, &'static str) {
+    match guarantee {
+        Guarantee::ReadYourWrites => ("own write missed", "its session had written"),
+        Guarantee::MonotonicReads => ("read went back", "its session had read"),
+        Guarantee::Fresh => ("stale read", "was known before it began"),
+        Guarantee::Convergence => ("no convergence", "had had the time to spread"),
+    }
 }
 
 /// The versions of keys, who read and wrote them, and what is known of their order.
@@ -88,19 +104,17 @@ impl<'a> Versions<'a> {
     pub fn check(&self, guarantees: &[Guarantee]) -> Checked {
         let (mut timelines, mut tested) = (Vec::new(), Ok(()));
         for guarantee in Guarantee::sorted(guarantees) {
-            let (name, what) = match guarantee {
-                Guarantee::ReadYourWrites => ("own write missed", "its session had written"),
-                Guarantee::MonotonicReads => ("read went back", "its session had read"),
-                Guarantee::Fresh => ("stale read", "was known before it began"),
-                Guarantee::Convergence => ("no convergence", "had had the time to spread"),
-            };
+            let (name, what) = anomaly_of(guarantee);
+            if !self.run.seeks(name) {
+                continue;
+            }
             let timeline = Timeline::new(self.run, &self.accesses, guarantee);
             self.check_order(std::slice::from_ref(&timeline), name, what)?;
             let found_nothing = |it: Access| it.node >= self.run.write_count();
             tested = tested.and(timeline.check_was_tested(self.run, &self.accesses, found_nothing));
             timelines.push(timeline);
         }
-        if timelines.len() > 1 {
+        if timelines.len() > 1 && self.run.seeks("no order of writes") {
             self.check_order(&timelines, "no order of writes", "it was promised")?;
         }
         tested

@@ -1,6 +1,6 @@
 //! Making every check, and what comes of it.
 
-use crate::promises::{LEDGER, LOGS, QUEUES, REGISTERS, SETS, TRANSACTIONS};
+use crate::promises::{LEDGER, LOGS, Promises, Property, QUEUES, REGISTERS, SETS, TRANSACTIONS};
 use crate::run::{Faults, Run};
 use crate::{Call, CallId, History, Verb, ledger, logs, queues, registers, sets, transactions};
 
@@ -9,7 +9,7 @@ const LINEARIZABILITY: &str = "linearizability";
 /// The result of checking a history. It passes if both lists are empty.
 #[derive(Debug, Default)]
 pub struct Report {
-    /// For each broken property, its most basic anomaly.
+    /// For each broken property, its most basic anomaly. [`History::anomalies_behind`] has the rest.
     pub anomalies: Vec<Anomaly>,
     /// The promises that the history did not put to the test. More calls may still do so.
     pub unchecked: Vec<Unchecked>,
@@ -55,6 +55,18 @@ pub fn require(is_there: bool, reason: &'static str) -> Checked {
     if is_there { Ok(()) } else { Err(Failure::Unchecked(reason)) }
 }
 
+/// Gives nothing if its promise is not made. The number counts the balances that were only bounded.
+type Check = fn(&Run, &Promises, &mut u64) -> Option<Checked>;
+
+const CHECKS: [(Property, Check); 6] = [
+    (TRANSACTIONS, |run, it, _| Some(transactions::check(run, it.transactions?))),
+    (LEDGER, |run, it, bounded| Some(ledger::check(run, it.ledger.as_ref()?, bounded))),
+    (REGISTERS, |run, it, _| Some(registers::check(run, it.registers.as_ref()?))),
+    (SETS, |run, it, _| Some(sets::check(run, it.sets.as_ref()?))),
+    (QUEUES, |run, it, _| Some(queues::check(run, it.queues.as_ref()?))),
+    (LOGS, |run, it, _| Some(logs::check(run, it.logs.as_ref()?))),
+];
+
 impl History {
     /// Checks every stated promise. Linearizability, the default for plain reads and writes, needs
     /// a search that is not in this crate, and so is reported as unchecked.
@@ -68,6 +80,26 @@ impl History {
         report
     }
 
+    /// One of each other kind of anomaly that breaks the same property as one in a [`Report`]. Each
+    /// takes another check, which sets aside what showed the earlier ones.
+    pub fn anomalies_behind<'a>(
+        &'a self,
+        first: &Anomaly,
+        faults: &Faults,
+    ) -> impl Iterator<Item = Anomaly> + use<'a> {
+        let (mut run, property) = (Run::new(self, faults), first.property);
+        run.past.push(first.name);
+        std::iter::from_fn(move || {
+            let (_, check) = CHECKS.into_iter().find(|((name, _), _)| *name == property)?;
+            let Err(Failure::Broken(next)) = check(&run, &self.promises, &mut 0)? else {
+                return None;
+            };
+            assert!(run.seeks(next.name), "a check looks past what it has shown");
+            run.past.push(next.name);
+            Some(Anomaly { property, ..*next })
+        })
+    }
+
     fn linearizable_calls(&self) -> impl Iterator<Item = &Call> {
         let calls = if self.promises.registers.is_none() { &self.calls[..] } else { &[] };
         calls.iter().filter(|it| matches!(it.verb, Verb::Read | Verb::Write | Verb::Swap))
@@ -75,19 +107,11 @@ impl History {
 
     /// As [`check`](Self::check), for a caller that searches for a linearization by itself.
     pub fn check_beside_search(&self, faults: &Faults) -> Report {
-        let (run, promises) = (&Run::new(self, faults), &self.promises);
-        let mut report = Report::default();
-        let bounded = &mut report.balances_only_bounded;
-        let results = [
-            (TRANSACTIONS, promises.transactions.map(|it| transactions::check(run, it))),
-            (LEDGER, promises.ledger.as_ref().map(|it| ledger::check(run, it, bounded))),
-            (REGISTERS, promises.registers.as_ref().map(|it| registers::check(run, it))),
-            (SETS, promises.sets.as_ref().map(|it| sets::check(run, it))),
-            (QUEUES, promises.queues.as_ref().map(|it| queues::check(run, it))),
-            (LOGS, promises.logs.as_ref().map(|it| logs::check(run, it))),
-        ];
-        for ((property, _), result) in results {
-            match result.and_then(Result::err) {
+        let (run, mut report) = (&Run::new(self, faults), Report::default());
+        for ((property, _), check) in CHECKS {
+            match check(run, &self.promises, &mut report.balances_only_bounded)
+                .and_then(Result::err)
+            {
                 Some(Failure::Broken(it)) => report.anomalies.push(Anomaly { property, ..*it }),
                 Some(Failure::Unchecked(reason)) => {
                     report.unchecked.push(Unchecked { property, reason })

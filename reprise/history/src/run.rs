@@ -52,13 +52,28 @@ pub struct Run<'a> {
     calm_at: Span,
     /// By call, when it succeeded, unless a fault may have undone it.
     pub confirmed: Vec<Option<Moment>>,
+    /// The anomalies that the present check has shown before, and is now to look past.
+    pub past: Vec<&'static str>,
 }
 
 impl<'a> Run<'a> {
     pub fn new(history: &'a History, faults: &Faults) -> Run<'a> {
         let is_firm = |call: &Call| call.succeeded() && !faults.may_undo(call, &history.promises);
         let confirmed = history.calls.iter().map(|it| it.ended.filter(|_| is_firm(it))).collect();
-        Run { history, calm_at: faults.calm_at, confirmed }
+        Run { history, calm_at: faults.calm_at, confirmed, past: Vec::new() }
+    }
+
+    /// Whether this anomaly ends the check. If not, the check sets aside what shows it, and goes on.
+    pub fn seeks(&self, name: &str) -> bool {
+        !self.past.contains(&name)
+    }
+
+    /// Gives `false` for a check that found an anomaly which is not sought.
+    pub fn holds(&self, checked: Checked) -> Checked<bool> {
+        match checked {
+            Err(Failure::Broken(it)) if !self.seeks(it.name) => Ok(false),
+            checked => checked.map(|()| true),
+        }
     }
 
     /// The calls with this verb that did not fail.
@@ -110,9 +125,10 @@ impl<'a> Run<'a> {
     }
 
     /// The write whose value a call returned. It must exist, and have had the chance to happen.
-    pub fn source(&self, reader: CallId, key: Word, value: Word) -> Checked<WriteId> {
+    /// `None` stands for a value that is set aside.
+    pub fn source(&self, reader: CallId, key: Word, value: Word) -> Checked<Option<WriteId>> {
         let Some(&write) = self.history.names.written.get(&(key, value)) else {
-            return Err(self.never_written(reader, key, self.history.text(value)));
+            return self.never_written(reader, key, self.history.text(value));
         };
         let (writer, calls) = (self.writer(write), &self.history.calls);
         let (name, why) = if calls[writer].failed() {
@@ -121,17 +137,28 @@ impl<'a> Run<'a> {
         } else if calls[reader].ended < Some(calls[writer].began) {
             (self.phantom(reader), "had not been made yet")
         } else {
-            return Ok(write);
+            return Ok(Some(write));
         };
+        if !self.seeks(name) {
+            return Ok(None);
+        }
         let (key, value) = (self.history.text(key), self.history.text(value));
         let summary = format!("`{key}` gave `{value}`, but the call that sent it {why}.");
         Err(self.anomaly(name, summary, [writer, reader]))
     }
 
-    pub fn never_written(&self, reader: CallId, key: Word, value: &str) -> Failure {
+    pub fn never_written(
+        &self,
+        reader: CallId,
+        key: Word,
+        value: &str,
+    ) -> Checked<Option<WriteId>> {
+        if !self.seeks(self.phantom(reader)) {
+            return Ok(None);
+        }
         let summary =
             format!("`{}` gave `{value}`, which nobody sent to it.", self.history.text(key));
-        self.anomaly(self.phantom(reader), summary, [reader])
+        Err(self.anomaly(self.phantom(reader), summary, [reader]))
     }
 
     fn phantom(&self, reader: CallId) -> &'static str {

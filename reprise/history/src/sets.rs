@@ -2,24 +2,33 @@
 //! reads that overlap may each show an item that the other lacks.
 
 use crate::grammar::Verb;
+use crate::history::{CallId, Word};
 use crate::promises::Guarantee;
 use crate::report::{Checked, require};
 use crate::run::Run;
 use crate::visibility::{Access, Timeline};
 use indexmap::IndexMap;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
     let access = |call, is_write| Access { call, key: run.subject(call), is_write, node: call };
     let mut accesses = Vec::new();
     let mut last_reader = vec![None; run.write_count()];
+    // What is left of the reads that have had items set aside.
+    let mut mended = FxHashMap::default();
     for call in run.confirmed_calls(Verb::Members) {
+        let mut items = Vec::with_capacity(run.history.output(call).len());
         for &item in run.history.output(call) {
-            let write = run.source(call, run.subject(call), item)?;
-            if last_reader[write].replace(call) == Some(call) {
+            let Some(write) = run.source(call, run.subject(call), item)? else { continue };
+            if last_reader[write].replace(call) != Some(call) {
+                items.push(item);
+            } else if run.seeks("duplicated item") {
                 let summary = format!("A set holds `{}` twice.", run.value(write));
                 return Err(run.anomaly("duplicated item", summary, [run.writer(write), call]));
             }
+        }
+        if items.len() < run.history.output(call).len() {
+            mended.insert(call, items);
         }
         accesses.push(access(call, false));
     }
@@ -37,7 +46,7 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
             Guarantee::MonotonicReads => "read went back",
             Guarantee::Fresh | Guarantee::Convergence => "lost item",
         };
-        check_nothing_is_missing(run, &accesses, &timeline, name)?;
+        run.holds(check_nothing_is_missing(run, &accesses, &mended, &timeline, name))?;
         let found_nothing = |it: Access| !it.is_write && run.history.output(it.call).is_empty();
         tested = tested.and(timeline.check_was_tested(run, &accesses, found_nothing));
     }
@@ -47,6 +56,7 @@ pub fn check(run: &Run, guarantees: &[Guarantee]) -> Checked {
 fn check_nothing_is_missing(
     run: &Run,
     accesses: &[Access],
+    mended: &FxHashMap<CallId, Vec<Word>>,
     timeline: &Timeline,
     name: &'static str,
 ) -> Checked {
@@ -57,6 +67,7 @@ fn check_nothing_is_missing(
         for point in points {
             let Access { call, key, is_write, .. } = accesses[point.access as usize];
             let items = if is_write { &history.arguments(call)[1..] } else { history.output(call) };
+            let items = mended.get(&call).map_or(items, Vec::as_slice);
             if point.binds {
                 for &item in items {
                     due.entry(item).or_insert(call);

@@ -11,7 +11,7 @@ use crate::history::{CallId, Moment, Word};
 use crate::promises::Ledger;
 use crate::report::{Checked, Failure, require};
 use crate::run::Run;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::BTreeMap;
 
 /// With more transfers in doubt on one account, not every choice of them is tried.
@@ -43,16 +43,27 @@ struct Account {
 }
 
 pub fn check(run: &Run, ledger: &Ledger, only_bounded: &mut u64) -> Checked {
-    run.confirmed_calls(Verb::Balances).try_for_each(|call| check_total(run, ledger, call))?;
+    // The reads that are wrong by themselves, which no order could explain.
+    let mut wrong = FxHashSet::default();
+    for call in run.confirmed_calls(Verb::Balances) {
+        if !run.holds(check_total(run, ledger, call))? {
+            wrong.insert(call);
+        }
+    }
+    let ledger =
+        &Ledger { may_overdraw: ledger.may_overdraw || !run.seeks("overdraft"), ..*ledger };
     let mut timely = events(run, ledger.stale_reads);
-    let is_tested = check_accounts(run, ledger, &timely, only_bounded)?;
+    let is_tested = check_accounts(run, ledger, &timely, &mut wrong, only_bounded)?;
     if ledger.stale_reads {
         // Only balances may lag. A transfer has still taken effect by the time that it is confirmed.
         timely = events(run, false);
         timely.retain(|&(_, event, _)| event <= Event::Due);
-        check_accounts(run, ledger, &timely, only_bounded)?;
+        check_accounts(run, ledger, &timely, &mut wrong, only_bounded)?;
     }
-    order::check(run, ledger, &timely)?;
+    if run.seeks("no order of transfers") {
+        timely.retain(|(.., call)| !wrong.contains(call));
+        order::check(run, ledger, &timely)?;
+    }
     require(
         is_tested,
         "there was no final read of all accounts with few transfers in doubt; name them all in one \
@@ -65,6 +76,7 @@ fn check_accounts(
     run: &Run,
     ledger: &Ledger,
     events: &[(Moment, Event, CallId)],
+    wrong: &mut FxHashSet<CallId>,
     only_bounded: &mut u64,
 ) -> Checked<bool> {
     let history = run.history;
@@ -102,7 +114,9 @@ fn check_accounts(
                     let (name, balance) = (history.text(key), history.amount(balance));
                     let is_explained = account.explains(balance - opening, settled);
                     *only_bounded += u64::from(is_explained.is_none());
-                    if is_explained == Some(false) {
+                    if is_explained == Some(false) && !run.seeks("lost or repeated transfer") {
+                        wrong.insert(call);
+                    } else if is_explained == Some(false) {
                         let summary = format!(
                             "`{name}` holds {balance}, but its confirmed transfers leave {}, and \
                              those in doubt do not explain the difference.",
@@ -152,7 +166,7 @@ fn events(run: &Run, may_lag: bool) -> Vec<(Moment, Event, CallId)> {
     }
     events.sort_unstable();
     // Of a transfer's attempts, only the first to be sent and the first to succeed matter.
-    let mut seen = rustc_hash::FxHashSet::default();
+    let mut seen = FxHashSet::default();
     events.retain(|&(_, event, call)| {
         event > Event::Due || seen.insert((run.subject(call), event == Event::Due))
     });

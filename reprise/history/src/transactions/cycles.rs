@@ -22,39 +22,61 @@ enum Class {
     WithRealTime,
 }
 
-pub fn check(run: &Run, dependencies: &Dependencies, level: Isolation) -> Checked {
+/// Takes out the dependencies that form cycles which are not sought.
+pub fn check(run: &Run, dependencies: &mut Dependencies, level: Isolation) -> Checked {
     let forbidden = match level {
         Isolation::ReadCommitted => Class::WritesAndReads,
         Isolation::SnapshotIsolation => Class::NonAdjacent,
         Isolation::Serializable => Class::AnyDependencies,
         Isolation::StrictSerializable => Class::WithRealTime,
     };
-    let find = |class| Some((class, find(run, dependencies, class)?));
     // A history that passes costs one search. One that fails is named by its narrowest class.
-    let Some(widest) = find(forbidden) else { return Ok(()) };
+    if graph(run, dependencies, forbidden).shortest_cycle().is_none() {
+        return Ok(());
+    }
     let narrower =
         [Class::Writes, Class::WritesAndReads, Class::NonAdjacent, Class::AnyDependencies];
-    let (class, cycle) =
-        narrower.into_iter().filter(|&it| it < forbidden).find_map(find).unwrap_or(widest);
+    for class in narrower.into_iter().filter(|&it| it < forbidden).chain([forbidden]) {
+        let (graph, copies) = (graph(run, dependencies, class), class.copies());
+        let Some(hops) = graph.shortest_cycle() else { continue };
+        let cycle = Cycle::from_iter(hops.iter().map(|hop| (hop.from / copies, hop.labels[0])));
+        let name = name(class, &cycle);
+        if run.seeks(name) {
+            return Err(draw(run, name, &cycle));
+        }
+        let (on_one_cycle, twins) = (graph.on_one_cycle(), |it| it * copies..(it + 1) * copies);
+        dependencies.edges.retain(|&(from, to, reason)| {
+            reason.is_none() || !twins(from).any(|from| twins(to).any(|to| on_one_cycle(from, to)))
+        });
+    }
+    Ok(())
+}
+
+impl Class {
+    /// To rule out adjacent read-write edges, each node gets a twin. Such edges lead to the twin,
+    /// and none leaves it.
+    fn copies(self) -> usize {
+        if self == Class::NonAdjacent { 2 } else { 1 }
+    }
+}
+
+fn name(class: Class, cycle: &Cycle) -> &'static str {
     let misses = cycle
         .iter()
         .filter(|(_, reason)| matches!(reason.kind, Kind::ReadWrite | Kind::Conflict))
         .count();
-    let name = match class {
+    match class {
         Class::Writes => "write cycle (G0)",
         Class::WritesAndReads => "circular information flow (G1c)",
         Class::NonAdjacent if misses == 1 => "read skew (G-single)",
         Class::NonAdjacent => "long fork (G-nonadjacent)",
         Class::AnyDependencies => "write skew (G2-item)",
         Class::WithRealTime => "real-time order",
-    };
-    Err(draw(run, name, &cycle))
+    }
 }
 
-fn find(run: &Run, dependencies: &Dependencies, class: Class) -> Option<Cycle> {
-    // To rule out adjacent read-write edges, each node gets a twin. Such edges lead to the twin,
-    // and none leaves it.
-    let copies = if class == Class::NonAdjacent { 2 } else { 1 };
+fn graph(run: &Run, dependencies: &Dependencies, class: Class) -> Graph<Reason> {
+    let copies = class.copies();
     let calls = run.history.calls.len();
     let mut graph = Graph::new(calls * copies);
     for _ in calls * copies..dependencies.nodes * copies {
@@ -75,7 +97,7 @@ fn find(run: &Run, dependencies: &Dependencies, class: Class) -> Option<Cycle> {
     if class == Class::WithRealTime {
         add_real_time(run, &mut graph);
     }
-    Some(graph.shortest_cycle()?.iter().map(|hop| (hop.from / copies, hop.labels[0])).collect())
+    graph
 }
 
 fn add_real_time(run: &Run, graph: &mut Graph<Reason>) {

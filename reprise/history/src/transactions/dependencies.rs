@@ -36,15 +36,14 @@ pub struct Dependencies {
     pub edges: Vec<(usize, usize, Option<Reason>)>,
 }
 
-pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> {
+pub fn infer(run: &Run, keys: &mut Keys, level: Isolation) -> Checked<Dependencies> {
     let mut graph = Dependencies { nodes: run.history.calls.len(), edges: Vec::new() };
     let mut updaters = Vec::new();
     if level > Isolation::ReadCommitted {
         // Where both occur, the lost update is reported, since it damages data.
-        for (&name, key) in keys {
-            updaters.push(find_updaters(run, name, key)?);
-        }
-        keys.iter().try_for_each(|(&name, key)| check_reads_repeat(run, name, key))?;
+        keys.iter_mut().try_for_each(|(&name, key)| check_updates(run, name, key))?;
+        keys.iter_mut().try_for_each(|(&name, key)| check_reads_repeat(run, name, key))?;
+        updaters.extend(keys.values().map(updaters_of));
     }
     for (number, (&name, key)) in keys.iter().enumerate() {
         // This junction leads to the writes that come after all whose order is known.
@@ -85,23 +84,37 @@ pub fn infer(run: &Run, keys: &Keys, level: Isolation) -> Checked<Dependencies> 
 }
 
 /// For each version, the one transaction that read it and wrote the next.
-fn find_updaters(run: &Run, name: Word, key: &Key) -> Checked<FxHashMap<Option<WriteId>, CallId>> {
-    let mut updaters = FxHashMap::default();
+fn updaters_of(key: &Key) -> FxHashMap<Option<WriteId>, CallId> {
+    key.reads.iter().filter(|read| read.is_update).map(|read| (read.version, read.call)).collect()
+}
+
+fn check_updates(run: &Run, name: Word, key: &mut Key) -> Checked {
+    let (mut updaters, mut contested) = (FxHashMap::default(), FxHashSet::default());
     for read in key.reads.iter().filter(|read| read.is_update) {
-        if let Some(other) = updaters.insert(read.version, read.call) {
+        let Some(other) = updaters.insert(read.version, read.call) else { continue };
+        if run.seeks("lost update") {
             let reason = Reason { kind: Kind::ReadWrite, key: name, witness: None };
             let cycle = [(other, reason), (read.call, reason)];
             return Err(super::cycles::draw(run, "lost update", &cycle));
         }
+        contested.insert(read.version);
     }
-    Ok(updaters)
+    key.reads.retain(|read| !(read.is_update && contested.contains(&read.version)));
+    Ok(())
 }
 
-fn check_reads_repeat(run: &Run, name: Word, key: &Key) -> Checked {
+fn check_reads_repeat(run: &Run, name: Word, key: &mut Key) -> Checked {
     // A transaction's equal reads have been merged.
     let mut readers = FxHashSet::default();
-    let Some(read) = key.reads.iter().find(|it| !readers.insert(it.call)) else { return Ok(()) };
+    let again =
+        Vec::from_iter(key.reads.iter().map(|it| it.call).filter(|&it| !readers.insert(it)));
+    let Some(&call) = again.first() else { return Ok(()) };
+    if !run.seeks("non-repeatable read") {
+        let again = FxHashSet::from_iter(again);
+        key.reads.retain(|read| !again.contains(&read.call));
+        return Ok(());
+    }
     let summary =
         format!("`{}` changed between two reads of one transaction.", run.history.text(name));
-    Err(run.anomaly("non-repeatable read", summary, [read.call]))
+    Err(run.anomaly("non-repeatable read", summary, [call]))
 }

@@ -5,7 +5,7 @@ use super::dependencies::{Dependencies, Kind, Reason};
 use super::reads::{Key, Keys};
 use crate::history::Word;
 use crate::promises::Guarantee;
-use crate::registers::Versions;
+use crate::registers::{Versions, anomaly_of};
 use crate::run::Run;
 use crate::visibility::{Access, Timeline};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -39,6 +39,9 @@ pub fn add_write_order(run: &Run, keys: &Keys, dependencies: &mut Dependencies) 
     let accesses = versions(run, keys.iter()).accesses;
     let unordered = FxHashSet::from_iter(keys.values().flat_map(|key| &key.unordered));
     for guarantee in Guarantee::sorted(&run.history.promises.transaction_reads) {
+        if !run.seeks(anomaly_of(guarantee).0) {
+            continue;
+        }
         for points in Timeline::new(run, &accesses, guarantee).scopes() {
             let points = points.iter().map(|it| (it.binds, accesses[it.access as usize]));
             let points = Vec::from_iter(points.filter(|it| unordered.contains(&it.1.node)));

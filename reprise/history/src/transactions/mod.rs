@@ -18,9 +18,11 @@ use crate::run::Run;
 use guarantees::versions;
 
 pub fn check(run: &Run, level: Isolation) -> Checked {
-    let keys = reads::resolve(run)?;
-    let mut dependencies = dependencies::infer(run, &keys, level)?;
-    cycles::check(run, &dependencies, level)?;
+    let keeps_time = run.seeks("real-time order") && run.seeks("stale read");
+    let level = if keeps_time { level } else { level.min(Isolation::Serializable) };
+    let mut keys = reads::resolve(run)?;
+    let mut dependencies = dependencies::infer(run, &mut keys, level)?;
+    cycles::check(run, &mut dependencies, level)?;
     if level == Isolation::StrictSerializable {
         // Real time also orders a register's blind writes, which no dependency does.
         let registers = keys.iter().filter(|(_, key)| !key.is_list);
@@ -36,9 +38,11 @@ pub fn check(run: &Run, level: Isolation) -> Checked {
     if !matches!(recent, Err(Failure::Broken(_))) {
         if !guarantees.is_empty() {
             guarantees::add_write_order(run, &keys, &mut dependencies);
-            cycles::check(run, &dependencies, level)?;
+            cycles::check(run, &mut dependencies, level)?;
         }
-        write_order::check(run, &keys, &dependencies, level)?;
+        if run.seeks("no order of writes") {
+            write_order::check(run, &keys, &dependencies, level)?;
+        }
     }
     recent?;
     require(

@@ -5,7 +5,10 @@ use crate::history::{CallId, Word};
 use crate::report::{Checked, Failure};
 use crate::run::Run;
 use indexmap::IndexMap;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
+use std::borrow::Cow;
+
+const INTERNAL: &str = "internal inconsistency";
 
 pub type Keys<'a> = IndexMap<Word, Key<'a>, FxBuildHasher>;
 
@@ -24,7 +27,7 @@ pub struct Key<'a> {
 pub struct Read<'a> {
     pub call: CallId,
     /// The values with commas between them, without the transaction's own.
-    text: &'a str,
+    text: Cow<'a, str>,
     /// How many there are, and the last of them.
     pub length: usize,
     pub version: Option<WriteId>,
@@ -105,8 +108,9 @@ impl<'a> Resolver<'a> {
             }
         }
         for (key, text) in reads {
+            let Some(text) = self.mend(call, key, text)? else { continue };
             let reads = &mut keys.entry(key).or_default().reads;
-            if reads.last().is_some_and(|it| (it.call, it.text) == (call, text)) {
+            if reads.last().is_some_and(|it| it.call == call && it.text == text) {
                 continue;
             }
             let length =
@@ -120,6 +124,24 @@ impl<'a> Resolver<'a> {
             });
         }
         Ok(())
+    }
+
+    /// Takes the values that are set aside out of a read. Of a register's, that leaves nothing.
+    fn mend(&mut self, call: CallId, key: Word, text: &'a str) -> Checked<Option<Cow<'a, str>>> {
+        if self.run.past.is_empty() || text.is_empty() {
+            return Ok(Some(text.into()));
+        } else if self.run.history.names.kinds[&key] != Kind::TxnList {
+            return Ok(self.source(call, key, text)?.map(|_| text.into()));
+        }
+        let (mut kept, mut seen) = (Vec::new(), FxHashSet::default());
+        for value in text.split(',') {
+            if let Some(write) = self.source(call, key, value)?
+                && (seen.insert(write) || self.run.seeks("duplicated append"))
+            {
+                kept.push(value);
+            }
+        }
+        Ok(Some(kept.join(",").into()))
     }
 
     /// Gives `None` for a register that the transaction has overwritten.
@@ -137,19 +159,21 @@ impl<'a> Resolver<'a> {
         } else {
             (text == self.run.value(last)).then_some(None)
         };
+        let rest = rest.or((!self.run.seeks(INTERNAL)).then_some(None));
         rest.ok_or_else(|| self.internal(call, key, "did not see what it had written"))
     }
 
     fn internal(&self, call: CallId, key: Word, what: &str) -> Failure {
         let summary = format!("A transaction {what} to `{}`.", self.run.history.text(key));
-        self.run.anomaly("internal inconsistency", summary, [call])
+        self.run.anomaly(INTERNAL, summary, [call])
     }
 
-    fn source(&mut self, reader: CallId, key: Word, value: &str) -> Checked<WriteId> {
-        let word = self.run.history.word(value);
-        let word = word.ok_or_else(|| self.run.never_written(reader, key, value))?;
+    fn source(&mut self, reader: CallId, key: Word, value: &str) -> Checked<Option<WriteId>> {
+        let Some(word) = self.run.history.word(value) else {
+            return self.run.never_written(reader, key, value);
+        };
         let write = self.run.source(reader, key, word)?;
-        self.is_committed[self.run.writer(write)] = true;
+        write.inspect(|&it| self.is_committed[self.run.writer(it)] = true);
         Ok(write)
     }
 
@@ -158,8 +182,13 @@ impl<'a> Resolver<'a> {
         let (run, list) = (self.run, self.run.history.text(name));
         key.reads.sort_by_key(|read| read.length);
         let mut known = "";
-        for &Read { call, text, .. } in &key.reads {
-            if !is_prefix(known, text) {
+        let mut fits = Vec::new();
+        for &Read { call, ref text, .. } in &key.reads {
+            let extends = is_prefix(known, text);
+            fits.push(extends);
+            if !extends && !run.seeks("incompatible order") {
+                continue;
+            } else if !extends {
                 let mut pairs = known.split(',').zip(text.split(','));
                 let (one, other) = pairs.find(|(a, b)| a != b).expect("the longer list differs");
                 self.source(call, name, other)?;
@@ -173,12 +202,14 @@ impl<'a> Resolver<'a> {
             }
             let added = text[known.len()..].split(',').skip(usize::from(!known.is_empty()));
             for value in added.filter(|_| !text.is_empty()) {
-                let write = self.source(call, name, value)?;
+                let write = self.source(call, name, value)?.expect("the read has been mended");
                 let calls = [run.writer(write), call];
                 if std::mem::replace(&mut self.is_ordered[write], true) {
                     let summary = format!("`{list}` holds `{value}` twice.");
                     return Err(run.anomaly("duplicated append", summary, calls));
-                } else if self.siblings[write].previous.is_some_and(|it| !self.is_ordered[it]) {
+                } else if self.siblings[write].previous.is_some_and(|it| !self.is_ordered[it])
+                    && run.seeks("incompatible order")
+                {
                     let summary = format!(
                         "In `{list}`, `{value}` does not follow its transaction's earlier append."
                     );
@@ -189,13 +220,15 @@ impl<'a> Resolver<'a> {
             }
             known = text;
         }
+        let mut fits = fits.into_iter();
+        key.reads.retain(|_| fits.next() == Some(true));
         Ok(())
     }
 
     fn find_versions(&mut self, name: Word, key: &mut Key) -> Checked {
         let run = self.run;
         // Of the part of a list that has been read so far, who wrote it, and the write sent last.
-        let (mut writers, mut newest, mut length) = (rustc_hash::FxHashSet::default(), None, 0);
+        let (mut writers, mut newest, mut length) = (FxHashSet::default(), None, 0);
         for read in key.reads.iter_mut().filter(|read| read.length > 0) {
             let version = if key.is_list {
                 for &write in &key.order[std::mem::replace(&mut length, read.length)..read.length] {
@@ -206,11 +239,17 @@ impl<'a> Resolver<'a> {
                 run.source(read.call, name, run.history.names.writes[newest].value)?;
                 key.order[read.length - 1]
             } else {
-                self.source(read.call, name, read.text)?
+                self.source(read.call, name, &read.text)?.expect("the read has been mended")
             };
             if run.writer(version) == read.call || writers.contains(&read.call) {
+                if !run.seeks(INTERNAL) {
+                    continue;
+                }
                 return Err(self.internal(read.call, name, "saw what it had yet to write"));
             } else if self.siblings[version].has_next {
+                if !run.seeks("intermediate read (G1b)") {
+                    continue;
+                }
                 let summary = format!(
                     "`{}` was read as of `{}`, half way through another transaction.",
                     run.history.text(name),
@@ -224,6 +263,7 @@ impl<'a> Resolver<'a> {
             }
             read.version = Some(version);
         }
+        key.reads.retain(|read| read.length == 0 || read.version.is_some());
         Ok(())
     }
 }

@@ -82,7 +82,8 @@ pub fn check(run: &Run, keys: &Keys, known: &Dependencies, level: Isolation) -> 
     {
         return Ok(());
     }
-    let search = start(run, known, nodes, |_| is_strict).expect("there is no forbidden cycle");
+    let search = start(run, known, nodes, |_| is_strict)
+        .ok_or(Failure::Unchecked("another anomaly leaves the writes with no order"))?;
     settle(run, search, nodes, &streaks)
 }
 

@@ -86,6 +86,7 @@ fn no_soup_of_words_makes_a_check_panic() {
                 &format!("{} {verb} {rest}", rng.u8(..2)),
             );
         }
+        crate::all_anomalies(&history, &Faults::default());
         anomalies += history.check(&Faults::default()).anomalies.len();
     }
     assert!(anomalies > 500, "{anomalies}");

@@ -45,6 +45,31 @@ fn each_anomaly_is_named() {
     expect(&(promised + "\nmay_lose.within = '1s'"), &[("pass", &truncated)]);
 }
 
+#[test]
+fn a_poll_within_a_window_of_loss_binds_no_order() {
+    let after = |lines| {
+        format!(
+            "@99; 1 publish l a; 2 poll l r; 2 ok a; @110; 3 publish l b; 3 ok; 1 ok; {lines}; \
+             @120; 4 poll l s; 4 ok"
+        )
+    };
+    let all = ["ordered", "at_least_once", "at_most_once"];
+    for count in 1..=3 {
+        expect(
+            &(promise("logs", &all[..count]) + "\nmay_lose.within = '1s'"),
+            &[
+                ("pass", &after("2 poll l r; 2 ok b a; 4 poll l s; 4 ok b a")),
+                ("pass", &after("4 poll l s; 4 ok b a")),
+                (
+                    "pass",
+                    &after("2 poll l r; 2 ok b; 4 poll l s; 4 ok a b; @119; 2 poll l r; 2 ok"),
+                ),
+                ("reordered items", &after("2 poll l r; 2 ok a b; 4 poll l s; 4 ok b a")),
+            ],
+        );
+    }
+}
+
 /// Each session is a reader.
 #[derive(Clone, PartialEq)]
 enum Action {

@@ -1,5 +1,6 @@
 //! Each check against forged histories, and against a search that tries every explanation.
 
+mod behind;
 mod grammar;
 mod ledger;
 mod logs;
@@ -14,7 +15,7 @@ use reprise_history::{Fault, Faults, History, Malformed, Report, Span};
 
 /// Lines are parted by semicolons. `@N` moves the clock to N seconds, and `restart` restarts the
 /// client. There is one fault, a crash from 100 s to 101 s, and then the calm.
-fn try_report(promises: &str, lines: &str) -> Result<Report, Malformed> {
+fn record(promises: &str, lines: &str) -> Result<(History, Faults), Malformed> {
     let (mut history, mut now) = (History::new(toml::from_str(promises).unwrap())?, Span::ZERO);
     for line in lines.split(';').map(str::trim) {
         match line.strip_prefix('@') {
@@ -24,7 +25,21 @@ fn try_report(promises: &str, lines: &str) -> Result<Report, Malformed> {
         }
     }
     let crash = Fault { kind: "crash".into(), from: Span::secs(100), until: Span::secs(101) };
-    Ok(history.check(&Faults { calm_at: crash.until, struck: vec![crash], rolled_back: vec![] }))
+    Ok((history, Faults { calm_at: crash.until, struck: vec![crash], rolled_back: vec![] }))
+}
+
+fn try_report(promises: &str, lines: &str) -> Result<Report, Malformed> {
+    record(promises, lines).map(|(history, faults)| history.check(&faults))
+}
+
+/// The names of the first anomaly, and of all behind it.
+fn all_anomalies(history: &History, faults: &Faults) -> Vec<&'static str> {
+    let mut names = Vec::new();
+    for first in history.check(faults).anomalies {
+        names.push(first.name);
+        names.extend(history.anomalies_behind(&first, faults).map(|it| it.name));
+    }
+    names
 }
 
 /// The anomaly's name, `unchecked` or `pass`.

@@ -113,6 +113,7 @@ pub fn missed_percent<T>(
             assert!(anomalies.is_empty(), "false alarm under {promises}: {text}\n{anomalies:#?}");
         } else {
             illegal += 1;
+            assert!(crate::all_anomalies(&history, &Faults::default()).len() >= anomalies.len());
             missed += u64::from(anomalies.is_empty());
             if anomalies.is_empty() && missed == 1 {
                 println!("first miss under {promises}: {text}");

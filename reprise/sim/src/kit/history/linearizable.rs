@@ -5,9 +5,17 @@ use super::{CallId, Faults, Recorder, Verb};
 use crate::linearizability::{self, DEFAULT_BUDGET, History, Key, OpId, Verdict};
 use crate::registers::LINEARIZABILITY;
 use crate::{AllowedLoss, Era, Span, Standing, Violation};
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
+/// Each wrong result that is set aside costs another search.
+const SET_ASIDE_MAX: usize = 64;
+
+/// Gives a violation back if it is reported, or else says whether to look for others behind it.
+type GoesPast<'a> = &'a dyn Fn(Violation) -> Result<bool, Violation>;
+
 struct Checker<'a> {
+    goes_past: GoesPast<'a>,
     recorder: &'a Recorder,
     /// In their places in the history, where calls with other verbs leave gaps.
     calls: Vec<Option<Call>>,
@@ -37,6 +45,11 @@ struct TooHard;
 impl Call {
     fn output(&self) -> Option<&Vec<Value>> {
         self.end.as_ref()?.output.as_ref()
+    }
+
+    /// The values that its output shows.
+    fn found(&self) -> Vec<(Key, Value)> {
+        self.output().into_iter().flat_map(|it| self.operation.finds(it)).collect()
     }
 
     /// The part of this call that concerns one key.
@@ -99,6 +112,7 @@ pub fn check(
     recorder: &Recorder,
     faults: &Faults,
     losses: &[AllowedLoss],
+    goes_past: GoesPast<'_>,
 ) -> Result<(), Violation> {
     let history = &recorder.history;
     let (mut keys, mut values) = (BTreeMap::new(), BTreeMap::from([("nil", NIL)]));
@@ -121,27 +135,21 @@ pub fn check(
         let end = ended.map(|at| End { output, at });
         Some(Call { id, only_key: None, operation, at: call.began_at(), end })
     });
-    Checker { recorder, calls: calls.collect(), losses }.check_linearizability()
+    Checker { goes_past, recorder, calls: calls.collect(), losses }.check_linearizability()
 }
 
 impl Checker<'_> {
     fn check_linearizability(&self) -> Result<(), Violation> {
         if self.losses.is_empty() {
-            return self.check(&self.calls.iter().map(Option::as_ref).collect::<Vec<_>>());
+            return self.check(&self.calls);
         }
         let mut writes = self.calls.iter().flatten().flat_map(|call| call.operation.writes());
         let mut written = BTreeSet::new();
         if !writes.all(|write| write.1 != NIL && written.insert(write)) {
             let summary = "A step that may lose data can be checked only if no key is given the same value twice, or `nil`.";
-            return Err(Violation::new(
-                Violation::UNSUPPORTED,
-                "values repeat across a restore",
-                summary,
-            ));
+            return self.unsupported("values repeat across a restore", summary);
         }
-        Era::all(self.losses).try_for_each(|era| {
-            self.check(&self.within(era).iter().map(Option::as_ref).collect::<Vec<_>>())
-        })
+        Era::all(self.losses).try_for_each(|era| self.check(&self.within(era)))
     }
 
     /// The calls as they count for one era, in their places.
@@ -170,35 +178,60 @@ impl Checker<'_> {
         calls
     }
 
-    fn check(&self, calls: &[Option<&Call>]) -> Result<(), Violation> {
-        let (violation, culprit) = match self.find_violation(calls) {
-            Ok(None) => return Ok(()),
-            Ok(Some(found)) => found,
-            Err(TooHard) => {
-                let summary = "The history was too hard to check. Write each value only once, and \
-                               have fewer calls open on one key.";
-                return Err(Violation::new(Violation::UNSUPPORTED, "history too hard", summary));
+    fn unsupported(&self, symptom: &str, summary: &str) -> Result<(), Violation> {
+        (self.goes_past)(Violation::new(Violation::UNSUPPORTED, symptom, summary)).map(drop)
+    }
+
+    /// After a violation that is not reported, the calls with that result count as unanswered.
+    fn check(&self, calls: &[Option<Call>]) -> Result<(), Violation> {
+        let mut calls = Cow::Borrowed(calls);
+        for round in 0..=SET_ASIDE_MAX {
+            let present = Vec::from_iter(calls.iter().map(Option::as_ref));
+            let (violation, culprit) = match self.find_violation(&present) {
+                Ok(Some(found)) => self.narrow(&present, found),
+                Err(TooHard) if round == 0 => {
+                    let summary = "The history was too hard to check. Write each value only once, \
+                                   and have fewer calls open on one key.";
+                    return self.unsupported("history too hard", summary);
+                }
+                Ok(None) | Err(TooHard) => break,
+            };
+            if !(self.goes_past)(violation)? {
+                break;
             }
-        };
+            let wrong = culprit.found();
+            for call in calls.to_mut().iter_mut().flatten().filter(|it| it.id >= culprit.id) {
+                let found = call.found();
+                if call.id == culprit.id
+                    || !wrong.is_empty() && wrong.iter().all(|it| found.contains(it))
+                {
+                    call.end = None;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn narrow(&self, calls: &[Option<&Call>], found: (Violation, Call)) -> (Violation, Call) {
         // If one key of a wide read is wrong by itself, the calls on that key say more than the
         // whole read does. Otherwise the values are wrong only together.
         let on_one_key = |&key: &Key| {
             let calls: Vec<_> = calls.iter().map(|&call| call?.restricted_to(key)).collect();
             let calls: Vec<_> = calls.iter().map(Option::as_ref).collect();
-            self.find_violation(&calls).ok()?.map(|(violation, _)| violation)
+            self.find_violation(&calls).ok()?
         };
-        match &culprit.keys()[..] {
-            [_] => Err(violation),
-            keys => Err(keys.iter().find_map(on_one_key).unwrap_or(violation)),
+        match &found.1.operation.keys()[..] {
+            [_] => found,
+            keys => keys.iter().find_map(on_one_key).unwrap_or(found),
         }
     }
 
     /// Checks the calls that are present, which have the places that they have in `self.calls`.
-    /// Gives the violation, and the operation whose result has no explanation.
+    /// Gives the violation, and the call whose result has no explanation.
     fn find_violation(
         &self,
         calls: &[Option<&Call>],
-    ) -> Result<Option<(Violation, Operation)>, TooHard> {
+    ) -> Result<Option<(Violation, Call)>, TooHard> {
         let seen = values_that_matter(calls.iter().flatten().copied());
         // An unanswered call whose values nobody saw might as well never have been made, and leaving
         // those out keeps the search short. Such a value could still have made a swap fail, but
@@ -248,7 +281,7 @@ impl Checker<'_> {
             at: culprit.end.as_ref().map(|end| end.at),
             ..Violation::new(LINEARIZABILITY.0, &found.symptom.to_string(), summary)
         };
-        Ok(Some((violation, culprit.operation.clone())))
+        Ok(Some((violation, culprit.clone())))
     }
 }
 
@@ -259,6 +292,10 @@ mod tests {
     /// Checks calls that were made one after another, each given with the line that ended it.
     /// An empty one leaves the call unanswered.
     fn check(calls: &[(&str, &str)]) -> Result<(), Violation> {
+        check_ignoring("", calls)
+    }
+
+    fn check_ignoring(symptom: &str, calls: &[(&str, &str)]) -> Result<(), Violation> {
         let (mut history, mut lines) =
             (super::super::History::new(Default::default()).unwrap(), Vec::new());
         for text in calls.iter().flat_map(|&(call, end)| [call, end]).filter(|it| !it.is_empty()) {
@@ -269,7 +306,18 @@ mod tests {
         }
         let places = vec![(crate::NodeId(0), 0); calls.len()];
         let recorder = Recorder { places, lines, ..Recorder::of(history, Span::ZERO) };
-        super::check(&recorder, &Faults::default(), &[])
+        let goes_past = |it: Violation| if it.symptom == symptom { Ok(true) } else { Err(it) };
+        super::check(&recorder, &Faults::default(), &[], &goes_past)
+    }
+
+    #[test]
+    fn an_ignored_violation_hides_no_other() {
+        let calls =
+            [("write k a", "ok"), ("read k", "ok junk"), ("write k b", "ok"), ("read k", "ok a")];
+        let first = check(&calls[..3]).unwrap_err().symptom;
+        assert!(check_ignoring(&first, &calls[..3]).is_ok());
+        assert_eq!(check_ignoring(&first, &calls).unwrap_err().symptom, "stale read");
+        assert_eq!(check_ignoring("stale read", &calls).unwrap_err().symptom, first);
     }
 
     #[test]

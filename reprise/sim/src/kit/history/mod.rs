@@ -134,13 +134,21 @@ impl Recorder {
         self.report(world);
         for anomaly in self.report.iter().flat_map(|report| &report.anomalies) {
             world.reported(Err(self.violation(anomaly)))?;
+            if world.reports(anomaly.property) {
+                let mut others = self.history.anomalies_behind(anomaly, &self.faults(world));
+                others.try_for_each(|it| world.reported(Err(self.violation(&it))))?;
+            }
         }
         if self.history.promises().registers.is_some() {
             return Ok(());
         }
         // The search takes restores into account by itself, and more strictly.
         let faults = Faults { rolled_back: Vec::new(), ..self.faults(world) };
-        world.reported(linearizable::check(self, &faults, world.allowed_losses()))
+        let goes_past = |violation: Violation| {
+            let is_sought = world.reports(&violation.property);
+            world.reported(Err(violation)).map(|()| is_sought)
+        };
+        linearizable::check(self, &faults, world.allowed_losses(), &goes_past)
     }
 
     /// Fails as `unsupported` if some promise has had nothing to check, such as a final read.

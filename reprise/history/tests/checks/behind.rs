@@ -1,0 +1,99 @@
+//! An anomaly hides no other of its promise, and by itself brings no other.
+
+use crate::queues::promise;
+use crate::{all_anomalies, record};
+
+/// Each case is checked alone, and then with the loss after it.
+#[track_caller]
+fn expect_loss_behind(promises: &str, (loss, losing): (&str, &str), cases: &[(&str, &str)]) {
+    let names = |lines: &str| {
+        let (history, faults) = record(promises, lines).unwrap();
+        all_anomalies(&history, &faults)
+    };
+    for &(name, lines) in cases {
+        assert_eq!(names(lines), [name], "{lines}");
+        assert_eq!(names(&format!("{lines}; {losing}")), [name, loss], "{lines}");
+    }
+}
+
+#[test]
+fn in_sets() {
+    let cases = [
+        ("duplicated item", "1 add s a; 1 ok; 1 members s; 1 ok a a"),
+        ("phantom item", "1 add s a; 1 ok; 1 members s; 1 ok a x; 1 members s; 1 ok a"),
+    ];
+    let loss = "1 add s z; 1 ok; 1 members s; 1 ok a";
+    expect_loss_behind("sets = ['fresh']", ("lost item", loss), &cases);
+    expect_loss_behind("sets = ['fresh']", ("lost item", &format!("{loss} a")), &cases[..1]);
+}
+
+#[test]
+fn in_queues_and_logs() {
+    for (kind, send, take) in
+        [("queues", "enqueue q", "dequeue q 9"), ("logs", "publish l", "poll l r")]
+    {
+        let got = |items| format!("1 {send} a; 1 ok; 1 {send} b; 1 ok; 2 {take}; 2 ok {items}");
+        expect_loss_behind(
+            &promise(kind, &["at_least_once", "at_most_once", "ordered"]),
+            ("lost item", &format!("1 {send} z; 1 ok; @200; 2 {take}; 2 ok")),
+            &[
+                ("duplicated item", &got("a b b")),
+                ("phantom item", &got("a x b")),
+                ("reordered items", &got("b a")),
+            ],
+        );
+    }
+}
+
+#[test]
+fn in_ledgers() {
+    expect_loss_behind(
+        "ledger = { accounts = 2, opening_balance = 10 }",
+        ("lost or repeated transfer", "1 transfer z b a 1; 1 ok; 1 balances a b; 1 ok 7 13"),
+        &[
+            ("wrong total", "1 transfer t a b 3; 2 balances a b; 2 ok 7 10; 1 ok"),
+            ("overdraft", "1 transfer t a b 13; 1 ok; 1 transfer u b a 10; 1 ok"),
+        ],
+    );
+}
+
+#[test]
+fn in_registers() {
+    expect_loss_behind(
+        "registers = ['read_your_writes', 'convergence']\nconverge_within = '1s'",
+        ("no convergence", "1 write z 1; 1 ok; @200; 2 read z; 2 ok nil"),
+        &[
+            ("impossible read", "1 read k; 1 ok x"),
+            ("own write missed", "1 write k 1; 1 ok; 1 read k; 1 ok nil"),
+        ],
+    );
+}
+
+#[test]
+fn in_transactions() {
+    expect_loss_behind(
+        "transactions = 'strict_serializable'",
+        ("real-time order", "1 txn append z 1; 1 ok; 1 txn read z; 1 ok nil"),
+        &[
+            ("impossible read", "1 txn append x 1; 1 ok; 1 txn read x; 1 ok 1,7"),
+            ("aborted read (G1a)", "1 txn write x 1; 1 fail; 1 txn read x; 1 ok 1"),
+            ("internal inconsistency", "1 txn append x 1 read x; 1 ok nil"),
+            ("duplicated append", "1 txn append x 1; 1 ok; 1 txn read x; 1 ok 1,1"),
+            ("intermediate read (G1b)", "1 txn append x 1 append x 2; 2 txn read x; 2 ok 1; 1 ok"),
+            (
+                "incompatible order",
+                "3 txn append x 1; 4 txn append x 2; 1 txn read x; 1 ok 1,2; 1 txn read x; 1 ok 2,1",
+            ),
+            ("non-repeatable read", "1 txn append x 1; 2 txn read x read x; 2 ok nil 1; 1 ok"),
+            ("lost update", "1 txn read x write x 1; 2 txn read x write x 2; 1 ok nil; 2 ok nil"),
+            (
+                "read skew (G-single)",
+                "1 txn append x 1 append y 1; 2 txn read x read y; 2 ok nil 1; 1 ok",
+            ),
+            (
+                "write skew (G2-item)",
+                "1 txn read x append y 1; 2 txn read y append x 2; 1 ok nil; 2 ok nil",
+            ),
+        ],
+    );
+}
