@@ -165,3 +165,46 @@ fn only_a_failing_run_satisfies_a_test_that_expects_one() {
     let outdated = testbed_with("die_by_abort").patch("Cargo.toml").expect_failure();
     assert!(complaint(|| outdated.check_seeds(0..4)).contains("does not apply"));
 }
+
+#[test]
+fn a_storys_fault_strikes_before_its_next_step() {
+    let first = || Story::new().ask(0, "t", [1]).wait("1s");
+    for story in [first().crash(0), first().cut_power(0), first().pause(0)] {
+        for seed in 0..8 {
+            let asks_the_absent = story.clone().ask(0, "t", [2]);
+            testbed().alone().expect_failure().check_story(&asks_the_absent, seed..seed + 1);
+        }
+        for outcome in testbed().alone().check_story(&story, 0..8) {
+            let fault = &outcome.faults[0];
+            assert_eq!(fault.between.map(|it| it.0), fault.struck);
+        }
+    }
+}
+
+#[test]
+fn a_live_story_that_would_prove_nothing_fails() {
+    let told = |story: &Story| {
+        let mut live = testbed().begin_story(1);
+        live.tell(story);
+        live
+    };
+    let start = || Story::new().wait("1s");
+    for (story, expected) in [
+        (start().wipe(0), "the wipe at 1s never fired"),
+        (start().reaches("boot.recovered"), "no run reached"),
+        (start().reaches("boot.typo"), "no probe `boot.typo`"),
+    ] {
+        for complaint in [complaint(|| told(&story).finish()), complaint(|| drop(told(&story)))] {
+            assert!(complaint.contains(expected), "{complaint}");
+        }
+    }
+    told(&start().crash(0).wait("1s").restart(0).reaches("boot.recovered")).finish();
+}
+
+#[test]
+fn a_disk_error_has_fired_only_if_a_call_failed() {
+    let story = Story::new().wait("1s").inject(1, Action::SyncFailure);
+    let idle = complaint(|| testbed().alone().check_story(&story, 0..1));
+    assert!(idle.contains("no such call followed"), "{idle}");
+    testbed().alone().check_story(&story.ask(0, "t", "").wait("1s"), 0..1);
+}

@@ -6,7 +6,7 @@ use super::story::PATIENCE;
 use super::teller::{Received, Teller, field_of};
 use super::{Simulation, Story, Who};
 use reprise_plan::script::{Files, Watch};
-use reprise_plan::{Action, CrashPoint, Outcome, Span};
+use reprise_plan::{Action, Outcome, Span};
 use std::cell::RefCell;
 
 /// A story under way, from [`Simulation::begin_story`].
@@ -30,6 +30,8 @@ pub struct LiveStory {
     pub(super) project: Project,
     /// The run catches up only when it is looked at, which changes nothing that a test can see.
     pub(super) teller: RefCell<Teller>,
+    /// Whether a written story has faults or probes that are yet to be checked.
+    pub(super) must_finish: bool,
 }
 
 /// A fault that a [`LiveStory`] has started.
@@ -55,16 +57,14 @@ impl LiveStory {
     #[track_caller]
     pub fn tell(&mut self, story: &Story) {
         self.with(|teller| story.tell(teller));
+        self.must_finish |= !story.draft.faults.is_empty() || !story.draft.probes.is_empty();
     }
 
     /// Starts a fault at this very instant. It holds until it is ended.
     pub fn inject(&mut self, who: impl Who, action: Action) -> FaultId {
         let teller = self.teller.get_mut();
         teller.tick();
-        let schedule = teller.change();
-        let index = schedule.begin(who.target(), action);
-        schedule.faults[index].crash_point = Some(CrashPoint::default());
-        FaultId(index)
+        FaultId(teller.change().begin(who.target(), action))
     }
 
     /// Ends a fault. A node restarts once all that killed it have ended.
@@ -151,12 +151,26 @@ impl LiveStory {
         self.received(connection).bytes
     }
 
-    /// Ends the story, and checks its plan as a hunt would, to the end of the calm. A story that is
-    /// merely dropped is checked only as far as it got.
+    /// Ends the story, and checks its plan as a hunt would, to the end of the calm. Each fault
+    /// must have fired, and each probe that it `reaches` must have been hit.
+    ///
+    /// A story that is merely dropped is checked only as far as it got, unless it was told a
+    /// written one with faults or probes.
     #[track_caller]
-    pub fn finish(self) -> Outcome {
-        let plan = self.teller.borrow().plan();
-        self.simulation.check_told(plan).unwrap_or_else(|error| panic!("{error}"))
+    pub fn finish(mut self) -> Outcome {
+        self.must_finish = false;
+        self.check_whole().unwrap_or_else(|error| panic!("{error}"))
+    }
+
+    fn check_whole(&self) -> Result<Outcome, Error> {
+        let teller = self.teller.borrow();
+        let outcome = self.simulation.check_told(teller.plan())?;
+        let runs = std::slice::from_ref(&outcome);
+        teller
+            .schedule()
+            .check_all_happened(&self.project.catalog, runs)
+            .map_err(Error::Vacuous)?;
+        Ok(outcome)
     }
 
     #[track_caller]
@@ -177,6 +191,11 @@ impl Drop for LiveStory {
     fn drop(&mut self) {
         let plan = self.teller.get_mut().plan();
         if !std::thread::panicking() {
+            if self.must_finish
+                && let Err(error) = self.check_whole()
+            {
+                panic!("{error}");
+            }
             // The run may have failed since it was last looked at.
             self.with(|teller| teller.look().and_then(|()| self.project.seed_corpus(plan)));
         } else if let Ok(path) = self.project.save(&plan) {

@@ -1,6 +1,8 @@
-//! The faults of a story so far.
+//! The faults of a story so far, and what it must reach.
 
-use reprise_plan::{Action, Burst, Fault, Outcome, Plan, Span, Target, Trigger};
+use reprise_plan::{
+    Action, Burst, Catalog, CrashPoint, Fault, Outcome, Plan, Span, Target, Trigger,
+};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
@@ -15,6 +17,8 @@ pub struct Schedule {
     open: BTreeSet<usize>,
     /// What the next fault waits for.
     pub trigger: Option<Trigger>,
+    /// The probes that some run must hit.
+    pub probes: Vec<String>,
 }
 
 impl Schedule {
@@ -22,7 +26,9 @@ impl Schedule {
     pub fn begin(&mut self, target: Target, action: Action) -> usize {
         let fault = Fault::timed(self.now, Span::ZERO, target, action);
         self.open.insert(self.faults.len());
-        self.faults.push(Fault { on: self.trigger.take(), ..fault });
+        // Without a crash point, a kill or a pause may wait for a handler, and so for a later step.
+        let crash_point = self.trigger.is_none().then(CrashPoint::default);
+        self.faults.push(Fault { on: self.trigger.take(), crash_point, ..fault });
         self.faults.len() - 1
     }
 
@@ -56,8 +62,20 @@ impl Schedule {
         plan
     }
 
-    /// Checks that each fault fired in at least one run.
-    pub fn check_all_fired(&self, runs: &[Outcome]) -> Result<(), String> {
+    /// Checks that each fault fired, and each required probe was hit, in at least one run.
+    pub fn check_all_happened(&self, catalog: &Catalog, runs: &[Outcome]) -> Result<(), String> {
+        self.check_all_fired(runs)?;
+        for name in &self.probes {
+            let index = catalog.probes.iter().position(|probe| probe.name == *name);
+            let index = index.ok_or_else(|| format!("the system has no probe `{name}`"))?;
+            if runs.iter().all(|run| run.probe_hits[index] == 0) {
+                return Err(format!("no run reached the probe `{name}`"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_all_fired(&self, runs: &[Outcome]) -> Result<(), String> {
         if let Some(Trigger { probe, .. }) = &self.trigger {
             return Err(format!("no fault follows `when({probe:?})`"));
         }
@@ -67,6 +85,13 @@ impl Schedule {
                     "the {} at {} never fired: nobody had the role, its probe was not hit, or \
                      `System::survives` withheld it",
                     fault.action.kind(),
+                    fault.at
+                ));
+            }
+            let kind = fault.action.kind();
+            if kind.is_io_error() && runs.iter().all(|run| run.faults[index].count == 0) {
+                return Err(format!(
+                    "the {kind} at {} never fired: no such call followed",
                     fault.at
                 ));
             }

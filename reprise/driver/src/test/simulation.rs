@@ -135,7 +135,7 @@ impl Simulation {
                 }
                 Ok(Case { name, plan })
             })?;
-            story.check_all_happened(&project.catalog, &outcomes).map_err(Error::Vacuous)?;
+            story.draft.check_all_happened(&project.catalog, &outcomes).map_err(Error::Vacuous)?;
             project.seed_corpus(first.into_inner().expect("there was a seed"))?;
             Ok(outcomes)
         };
@@ -152,7 +152,12 @@ impl Simulation {
             let project = Project::of(&self.source)?;
             let plan = Runner::new(&project.build).expand(Seed(seed), self.profile.as_deref());
             let teller = self.teller(&project, plan.map_err(Error::blaming("the profile"))?);
-            Ok(LiveStory { simulation: self.clone(), project, teller: teller.into() })
+            Ok(LiveStory {
+                simulation: self.clone(),
+                project,
+                teller: teller.into(),
+                must_finish: false,
+            })
         };
         begin().unwrap_or_else(|error| panic!("{error}"))
     }

@@ -4,7 +4,7 @@ use super::error::Error;
 use super::schedule::Schedule;
 use super::teller::{Teller, field_of};
 use reprise_plan::script::Watch;
-use reprise_plan::{Action, Catalog, NodeId, Outcome, Span, Target, Trigger};
+use reprise_plan::{Action, NodeId, Span, Target, Trigger};
 
 /// How long a story waits for a reply or a condition.
 pub(super) const PATIENCE: Span = Span::secs(30);
@@ -33,8 +33,7 @@ pub(super) const PATIENCE: Span = Span::secs(30);
 pub struct Story {
     steps: Vec<Step>,
     /// The faults as they would be if only waits took time.
-    draft: Schedule,
-    probes: Vec<String>,
+    pub(super) draft: Schedule,
 }
 
 #[derive(Clone, Debug)]
@@ -190,7 +189,7 @@ impl Story {
 
     /// Says what the story is for: the test fails unless some run hits this `sometimes!` probe.
     pub fn reaches(mut self, probe: &str) -> Story {
-        self.probes.push(probe.into());
+        self.draft.probes.push(probe.into());
         self
     }
 
@@ -211,7 +210,7 @@ impl Story {
                 Step::Wait(time) => teller.wait(*time),
                 Step::Begin(target, action, trigger) => {
                     let schedule = teller.change();
-                    schedule.trigger = trigger.clone();
+                    schedule.trigger = trigger.clone().or(schedule.trigger.take());
                     schedule.begin(target.clone(), action.clone());
                 }
                 Step::End(whose, ends) => _ = teller.change().end_all(whose.as_ref(), *ends),
@@ -219,23 +218,7 @@ impl Story {
                 Step::Until { node, name, value } => until(teller, *node, name, value)?,
             }
         }
-        Ok(())
-    }
-
-    /// Checks that each fault fired, and each required probe was hit, in at least one run.
-    pub(crate) fn check_all_happened(
-        &self,
-        catalog: &Catalog,
-        runs: &[Outcome],
-    ) -> Result<(), String> {
-        self.draft.check_all_fired(runs)?;
-        for name in &self.probes {
-            let index = catalog.probes.iter().position(|probe| probe.name == *name);
-            let index = index.ok_or_else(|| format!("the system has no probe `{name}`"))?;
-            if runs.iter().all(|run| run.probe_hits[index] == 0) {
-                return Err(format!("no run reached the probe `{name}`"));
-            }
-        }
+        teller.adopt_demands(&self.draft);
         Ok(())
     }
 }

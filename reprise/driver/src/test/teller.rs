@@ -88,6 +88,16 @@ impl Teller {
         &mut self.schedule
     }
 
+    pub fn schedule(&self) -> &Schedule {
+        &self.schedule
+    }
+
+    /// Takes on what a story asks beyond its steps: its probes, and a trigger that has no fault yet.
+    pub fn adopt_demands(&mut self, draft: &Schedule) {
+        self.schedule.probes.extend_from_slice(&draft.probes);
+        self.schedule.trigger = draft.trigger.clone().or(self.schedule.trigger.take());
+    }
+
     fn is_at_scene(&self) -> bool {
         self.scene.as_ref().is_some_and(|scene| scene.now >= self.now())
     }
