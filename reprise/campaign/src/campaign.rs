@@ -74,8 +74,10 @@ impl Profile {
         let only = table.remove("only_faults").and_then(|kinds| kinds.try_into().ok());
         for (name, rule) in table.get("faults").and_then(|it| it.as_table()).into_iter().flatten() {
             if let Some(percent) = rule.get("percent").and_then(|it| it.as_integer()) {
-                reference.sometimes.retain(|kind| kind != name);
-                reference.sometimes.extend((percent > 0).then(|| name.clone()));
+                for kinds in reference.only.iter_mut().chain([&mut reference.sometimes]) {
+                    kinds.retain(|kind| kind != name);
+                    kinds.extend((percent > 0).then(|| name.clone()));
+                }
             }
         }
         FaultChoice { only: only.or(reference.only), ..reference }

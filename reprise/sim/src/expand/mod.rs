@@ -75,8 +75,8 @@ impl Expansion<'_> {
     /// Whether this seed uses a kind of fault that `percent` of seeds do.
     fn uses(&self, kind: FaultKind, percent: u32) -> bool {
         match &self.rules.only_faults {
-            Some(kinds) => kinds.contains(&kind),
-            None => self.rng("uses", kind.name()).percent(percent),
+            Some(kinds) if !self.rules.exceptions.contains(&kind) => kinds.contains(&kind),
+            _ => self.rng("uses", kind.name()).percent(percent),
         }
     }
 

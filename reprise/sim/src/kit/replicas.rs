@@ -42,6 +42,9 @@ struct Write {
     /// The events in which it was sent, and in which a client first knew of its effect.
     sent: u64,
     confirmed: Option<u64>,
+    /// The event in which it was found on most disks, though no client knew of it. A write that is
+    /// sent after that comes after it.
+    stored: Option<u64>,
 }
 
 #[derive(Clone, Default)]
@@ -51,7 +54,7 @@ struct SyncedFiles {
 }
 
 impl SyncedFiles {
-    fn hold_any(&mut self, world: &dyn Inspector, node: NodeId, writes: &[Write]) -> bool {
+    fn hold(&mut self, world: &dyn Inspector, node: NodeId, write: &Write) -> bool {
         let generation = Some(world.durable_generation(node));
         if std::mem::replace(&mut self.generation, generation) != generation {
             self.files = world.durable_files(node).into_iter().map(|it| (it, Vec::new())).collect();
@@ -59,11 +62,7 @@ impl SyncedFiles {
         for (name, bytes) in &mut self.files {
             world.read_durable(node, name, bytes.len() as u64, bytes);
         }
-        let holds =
-            |it: &Write| self.files.iter().any(|file| memmem::rfind(&file.1, &it.bytes).is_some());
-        // A search that fails reads everything, so the likeliest go first.
-        let with = |known| writes.iter().rev().filter(move |it| it.confirmed.is_some() == known);
-        with(true).chain(with(false)).any(holds)
+        self.files.iter().any(|file| memmem::rfind(&file.1, &write.bytes).is_some())
     }
 }
 
@@ -76,7 +75,12 @@ impl DurableWrites {
 
     /// A client has sent a write of these bytes.
     pub fn sent(&mut self, world: &dyn Inspector, key: u32, bytes: &[u8]) {
-        let write = Write { bytes: bytes.into(), sent: world.event_number(), confirmed: None };
+        let write = Write {
+            bytes: bytes.into(),
+            sent: world.event_number(),
+            confirmed: None,
+            stored: None,
+        };
         self.keys.entry(key).or_default().push(write);
     }
 
@@ -97,7 +101,7 @@ impl DurableWrites {
         let Some(write) = writes.iter_mut().find(is_news) else { return Ok(()) };
         write.confirmed = Some(world.event_number());
         let sent = write.sent;
-        writes.retain(|other| other.confirmed.is_none_or(|confirmed| confirmed >= sent));
+        writes.retain(|other| other.confirmed.or(other.stored).is_none_or(|known| known >= sent));
         self.check_key(world, key, "confirmed too early")
     }
 
@@ -105,6 +109,18 @@ impl DurableWrites {
     pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         let keys = Vec::from_iter(self.keys.keys().copied());
         keys.into_iter().try_for_each(|key| self.check_key(world, key, "copies were lost"))
+    }
+
+    /// An unanswered write stays in a log for ever, and must not stand in for all that follow it.
+    fn note_stored(&mut self, world: &dyn Inspector, key: u32) {
+        let most = self.copies.max(self.disks.len() / 2 + 1);
+        let writes = self.keys.entry(key).or_default().iter_mut();
+        for write in writes.filter(|it| it.confirmed.or(it.stored).is_none()) {
+            let disks = (0..).map(NodeId).zip(&mut self.disks);
+            let copies: usize =
+                disks.map(|(node, it)| usize::from(it.hold(world, node, write))).sum();
+            write.stored = (copies >= most).then(|| world.event_number());
+        }
     }
 
     fn check_key(
@@ -118,14 +134,24 @@ impl DurableWrites {
         let Some((confirmed, sent)) = latest.filter(|_| world.allowed_losses().is_empty()) else {
             return Ok(());
         };
-        let (mut copies, mut nodes) = (0, Vec::new());
+        let (mut copies, mut nodes, mut rests_on_doubt) = (0, Vec::new(), false);
+        // A search that fails reads everything, so the likeliest go first.
+        let with = |known| writes.iter().rev().filter(move |it| it.confirmed.is_some() == known);
         for (node, disk) in (0..).map(NodeId).zip(&mut self.disks) {
-            let is_damaged = world.damage().iter().any(|damage| damage.node == node);
-            match is_damaged || disk.hold_any(world, node, writes) {
-                true => copies += 1,
-                false => nodes.push(node),
+            if world.damage().iter().any(|damage| damage.node == node) {
+                copies += 1;
+            } else if let Some(held) =
+                with(true).chain(with(false)).find(|it| disk.hold(world, node, it))
+            {
+                copies += 1;
+                rests_on_doubt |= held.confirmed.is_none();
+            } else {
+                nodes.push(node);
             }
             if copies >= self.copies {
+                if rests_on_doubt {
+                    self.note_stored(world, key);
+                }
                 return Ok(());
             }
         }

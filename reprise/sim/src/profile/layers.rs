@@ -2,7 +2,7 @@
 
 use super::Rules;
 use crate::validate::one_of;
-use reprise_plan::PlanError;
+use reprise_plan::{FaultKind, PlanError};
 use std::collections::BTreeMap;
 use toml::{Table, Value};
 
@@ -49,12 +49,22 @@ pub(super) fn in_variant(name: &str) -> impl Fn(PlanError) -> PlanError {
 
 /// Reads the defaults with each of `layers` laid on top in turn.
 pub(super) fn read(layers: &[&Table]) -> Result<Rules, PlanError> {
-    let mut merged = parse(DEFAULTS)?;
+    let (mut merged, mut exceptions) = (parse(DEFAULTS)?, Vec::new());
     for &layer in layers {
         overlay(&mut merged, layer.clone(), "")?;
+        if layer.contains_key("only_faults") {
+            exceptions.clear();
+            continue;
+        }
+        let faults = layer.get("faults").and_then(Value::as_table).into_iter().flatten();
+        let tables = faults.chain(layer.get_key_value(FaultKind::Buggify.name()));
+        exceptions.extend(tables.filter(|it| it.1.get("percent").is_some()).map(|it| &**it.0));
     }
-    serde_path_to_error::deserialize(merged)
-        .map_err(|error| PlanError::new(error.path(), error.inner().message()))
+    let rules: Rules = serde_path_to_error::deserialize(merged)
+        .map_err(|error| PlanError::new(error.path(), error.inner().message()))?;
+    let kinds = rules.faults.keys().copied().chain([FaultKind::Buggify]);
+    let exceptions = kinds.filter(|kind| exceptions.contains(&kind.name())).collect();
+    Ok(rules.with_exceptions(exceptions))
 }
 
 fn parse(text: &str) -> Result<Table, PlanError> {

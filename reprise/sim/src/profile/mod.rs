@@ -83,6 +83,9 @@ pub(crate) struct Rules {
     pub duration: Span,
     pub calm: Span,
     pub only_faults: Option<Vec<FaultKind>>,
+    /// The kinds whose `percent` holds despite `only_faults`, since a later layer gave it.
+    #[serde(skip)]
+    pub exceptions: Vec<FaultKind>,
     #[serde(default)]
     pub report: Reporting,
     pub workload: WorkloadRules,
@@ -238,6 +241,16 @@ pub(crate) enum Signal {
 }
 
 impl Rules {
+    fn with_exceptions(mut self, exceptions: Vec<FaultKind>) -> Rules {
+        if let Some(only) = &mut self.only_faults {
+            let percent =
+                |kind| self.faults.get(kind).map_or(self.buggify.percent, |it| it.percent);
+            only.retain(|kind| !exceptions.contains(kind));
+            only.extend(exceptions.iter().filter(|&kind| percent(kind) > 0));
+        }
+        Rules { exceptions, ..self }
+    }
+
     /// The variant that a plan was drawn from, or these rules if they have no such variant.
     pub fn of(&self, plan: &Plan) -> &Rules {
         self.variants.iter().find(|it| it.variant == plan.variant).unwrap_or(self)
