@@ -7,6 +7,7 @@ use serde_json::Value;
 on_both_databases! {
     verify_runs_the_failures_of_every_campaign_on_the_farm,
     a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm,
+    a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm,
 }
 
 const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
@@ -60,6 +61,33 @@ fn a_hunt_rechecks_the_failures_of_its_state_directory_and_those_of_the_farm(clu
     }
 }
 
+/// The last of the first `seeds` that is not in the sample of a hunt's finding.
+fn outside_the_sample(hunt: &Value, seeds: u64) -> u64 {
+    let sample = list(&hunt["findings"][0]["sample"]);
+    (0..seeds).rfind(|seed| !sample.contains(&seed.to_string().into())).unwrap()
+}
+
+fn a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm(cluster: Cluster) {
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let found = cluster.json(1, &format!("hunt {old} --seeds 0..200"));
+    let sound = cluster.json(0, &format!("hunt {clean} --seeds 0..1 --state second"));
+    assert_eq!(sound["rechecks"][0]["rerun"], 200);
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 200));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 --state third"));
+}
+
+#[test]
+fn a_hunt_on_a_farm_passes_only_once_every_failure_of_its_state_directory_has_run() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..200 -j2"));
+    cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 200));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
+}
+
 #[test]
 fn the_copy_of_a_hunt_that_passed_shows_that_failures_are_missing() {
     let cluster = Cluster::on_sqlite();
@@ -110,6 +138,9 @@ fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run(
 
     hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
+    cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
+    cluster.json(1, &hunt);
+    assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6, "with a copy of his campaign");
     // Here it is the edit that makes the build refuse them.
     cluster.json(3, &format!("{verify} --before ./topic"));
     hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
@@ -152,4 +183,47 @@ fn failures_that_only_another_branch_can_run_stay_open_there_and_do_not_block_a_
     let old = cluster.workdir.plant("old", &[ALWAYS]);
     cluster.json(1, &format!("hunt {old} --seeds 0..1"));
     assert_eq!(judge(&cluster, topic, &clean), ["gone", "known"]);
+}
+
+#[test]
+fn another_farm_that_has_the_finding_does_not_make_up_for_missing_failures() {
+    let (cluster, other) = (Cluster::on_sqlite(), Cluster::on_sqlite());
+    let _workers = [cluster.work("east"), other.work("west")];
+    let [old, _] = [&cluster, &other].map(|it| it.workdir.plant("old", &[ALWAYS]));
+    cluster.json(1, &format!("hunt {old} --seeds 10..20 --state ci"));
+    let [id, _] =
+        [&cluster, &other].map(|it| first_id(&it.json(1, &format!("hunt {old} --seeds 0..2"))));
+    cluster.workdir.plant("clean", &[]);
+    cluster.workdir.write("token", &other.token);
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    let elsewhere = format!("{verify} --farm {} --token-file token", other.url);
+    assert_eq!(cluster.workdir.json(3, &elsewhere)["failures_not_rerun"], 10);
+    cluster.json(0, &verify);
+}
+
+#[test]
+fn two_bugs_with_one_symptom_take_the_name_of_the_one_that_the_user_met_first() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let bugs = [
+        "0..5000/1/fresh_reads/stale/A cached reply was trusted.",
+        "5000..10000/1/fresh_reads/stale/Recovery skipped one segment.",
+    ];
+    let hunt = |name, bugs| format!("hunt {} --seeds 0..9", workdir.plant(name, bugs));
+    let (bob, bobs) = (cluster.make_token("colleague", "user"), hunt("second", &bugs[1..]));
+    cluster.start_as(&bob, &format!("{bobs} --state bob")).finish().json(1);
+    let first = first_id(&cluster.json(1, &hunt("first", &bugs[..1])));
+    assert_ne!(first_id(&cluster.json(1, &bobs)), first);
+    assert_eq!(first_id(&cluster.json(1, &hunt("both", &bugs))), first);
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_hunt_passes_though_a_colleagues_failure_still_fails() {
+    let cluster = Cluster::on_sqlite();
+    let (_worker, bob) = (cluster.work("east"), cluster.make_token("colleague", "user"));
+    let old = cluster.workdir.plant("old", &[ALWAYS]);
+    cluster.start_as(&bob, &format!("hunt {old} --seeds 15..16 --state bob")).finish().json(1);
+    let hunt = cluster.run(&format!("hunt {} --seeds 0..1", partial_fix(&cluster, 15)));
+    assert!(!hunt.succeeded(), "the hunt passed");
 }
