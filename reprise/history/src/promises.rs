@@ -10,6 +10,7 @@ pub type Property = (&'static str, &'static str);
 pub const TRANSACTIONS: Property = ("transactions", "Transactions are isolated as promised.");
 pub const LEDGER: Property = ("ledger", "Balances add up, and show each transfer once.");
 pub const REGISTERS: Property = ("registers", "Reads are as recent as promised.");
+pub const LINEARIZABILITY: &str = "linearizability";
 pub const SETS: Property = ("sets", "A set holds what was added to it, and nothing else.");
 pub const QUEUES: Property = ("queues", "Queues deliver their items as promised.");
 pub const LOGS: Property = ("logs", "Each reader of a log gets its items as promised.");
@@ -120,6 +121,42 @@ impl Promises {
             (self.logs.is_some(), LOGS),
         ];
         stated.into_iter().filter_map(|(is_stated, it)| is_stated.then_some(it)).collect()
+    }
+
+    /// All that each property demands, as `property: term`. Weaker promises lack some of these.
+    pub fn terms(&self) -> Vec<String> {
+        fn names<T: std::fmt::Debug>(terms: impl IntoIterator<Item = T>) -> Vec<String> {
+            terms.into_iter().map(|it| format!("{it:?}")).collect()
+        }
+        use Isolation::*;
+        let levels = [SnapshotIsolation, Serializable, StrictSerializable];
+        let levels = names(levels.into_iter().filter(|&it| Some(it) <= self.transactions));
+        let ledger = self.ledger.iter().flat_map(|it| {
+            let terms = [(it.may_overdraw, "no overdraft"), (it.stale_reads, "no stale reads")];
+            terms.into_iter().filter(|(is_waived, _)| !is_waived).map(|(_, term)| term.into())
+        });
+        let loss = match &self.may_lose {
+            None => "no window of loss".into(),
+            Some(LossWindow { within, of }) => {
+                let kinds = of.as_ref().map_or("any fault".into(), |it| it.join(", "));
+                format!("losses only within {within} of {kinds}")
+            }
+        };
+        let limits = self.converge_within.map(|it| format!("convergence within {it}"));
+        let limits = Vec::from_iter(limits.into_iter().chain([loss]));
+        let own = [
+            (LINEARIZABILITY, Vec::new()),
+            (TRANSACTIONS.0, [levels, names(&self.transaction_reads)].concat()),
+            (LEDGER.0, ledger.collect()),
+            (REGISTERS.0, names(self.registers.iter().flatten())),
+            (SETS.0, names(self.sets.iter().flatten())),
+            (QUEUES.0, names(self.queues.iter().flatten())),
+            (LOGS.0, names(self.logs.iter().flatten())),
+        ];
+        let terms = own.iter().flat_map(|(property, terms)| {
+            terms.iter().chain(&limits).map(move |term| format!("{property}: {term}"))
+        });
+        terms.collect()
     }
 
     /// Whether a line may have this word after its ID.

@@ -1,10 +1,10 @@
 //! Making every check, and what comes of it.
 
-use crate::promises::{LEDGER, LOGS, Promises, Property, QUEUES, REGISTERS, SETS, TRANSACTIONS};
+use crate::promises::{
+    LEDGER, LINEARIZABILITY, LOGS, Promises, Property, QUEUES, REGISTERS, SETS, TRANSACTIONS,
+};
 use crate::run::{Faults, Run};
 use crate::{Call, CallId, History, Verb, ledger, logs, queues, registers, sets, transactions};
-
-const LINEARIZABILITY: &str = "linearizability";
 
 /// The result of checking a history. It passes if both lists are empty.
 #[derive(Debug, Default)]

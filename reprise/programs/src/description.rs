@@ -77,6 +77,10 @@ pub struct Trial {
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
+    /// The assertions that each machine first reached after some input.
+    pub judged_replies: BTreeSet<(u8, String)>,
+    /// The clients that reached such an assertion, printed no history, and still got input then.
+    pub served_clients: BTreeSet<u8>,
     /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
     /// The families of the keys that they wrote.

@@ -97,7 +97,13 @@ pub fn load(bundle: Bundle, image: Image) {
         probes: description.trial.probes.iter().map(probe).collect(),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),
         required_probes: required.cloned().collect(),
-        assertions: description.trial.assertions.iter().cloned().collect(),
+        assertions: description
+            .trial
+            .assertions
+            .iter()
+            .cloned()
+            .chain(description.promises.terms())
+            .collect(),
         description,
     };
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");

@@ -1,7 +1,7 @@
 //! The ready-made checks of replicas, against a primary that copies each write to one backup.
 
 use reprise::registers::{self, Op, RegisterClients, Reply, Request, Value};
-use reprise::replicas::{DURABLE_WRITES, EQUAL_STATE, hash_items};
+use reprise::replicas::{DURABLE_WRITES, DurableWrites, EQUAL_STATE, hash_items};
 use reprise::*;
 use reprise_plan::{Plan, SearchStep, Seed};
 use std::collections::BTreeMap;
@@ -159,4 +159,65 @@ fn a_check_that_is_left_out_fails_no_run_but_steers_the_search() {
     assert_eq!(follow_ups("none"), 0);
     assert!(follow_ups("backup_skips_swaps") > 10);
     assert!(follow_ups("backup_never_syncs") > 10);
+}
+
+#[test]
+fn a_profiles_percent_overrides_the_only_faults_beneath_it() {
+    let seeds_with = |more: &str, kind: &str| {
+        let plans = (0..40).map(|seed| expand::<Pair>(&profile("none", more), Seed(seed)));
+        plans.filter(|plan| plan.faults.iter().any(|it| it.action.kind().name() == kind)).count()
+    };
+    let pauses = |percent| format!("faults.pause = {{ percent = {percent}, every = '100ms' }}");
+    assert_eq!(seeds_with(&pauses(100), "pause"), 40);
+    assert!((5..35).contains(&seeds_with(&pauses(50), "pause")));
+    assert_eq!(seeds_with(&pauses(100), "crash"), 0);
+    assert_eq!(seeds_with(&(pauses(100) + "\nonly_faults = []"), "pause"), 0);
+    assert_eq!(seeds_with("faults.clog.percent = 0", "clog"), 0);
+}
+
+/// A client whose first write is stored but goes unanswered. Its later ones are confirmed, though
+/// they are never stored.
+struct Forger(DurableWrites, Value);
+
+impl System for Forger {
+    type Node = Replica;
+
+    fn spec() -> Spec {
+        Pair::spec()
+    }
+
+    fn new(_: &Setup<'_>) -> Result<Forger, PlanError> {
+        Ok(Forger(DurableWrites::new(2, 2), 0))
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Replica> + 'static {
+        |_, host| {
+            let log = host.disk().create("log").ok()?;
+            log.write(0, b"value 0;").and_then(|()| log.sync()).ok()?;
+            host.disk().sync().ok()?;
+            let (inbox, registers) = Default::default();
+            Some(Replica { is_primary: false, flaw: "none", inbox, log, applied: 0, registers })
+        }
+    }
+
+    fn drive(&mut self, clients: &mut dyn Clients, _: ClientEvent) -> Result<(), Violation> {
+        if clients.now() < Span::secs(1) {
+            return Ok(());
+        }
+        let value = format!("value {};", self.1);
+        self.0.sent(clients, 0, value.as_bytes());
+        self.1 += 1;
+        if self.1 == 1 { Ok(()) } else { self.0.confirmed(clients, 0, value.as_bytes()) }
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.0.check(world)
+    }
+}
+
+#[test]
+fn an_unanswered_write_does_not_stand_in_for_all_later_ones() {
+    let plan = expand::<Pair>(&profile("none", "only_faults = []"), Seed(1));
+    let violation = run::<Forger>(&plan, &mut ()).unwrap().violation;
+    assert_eq!(violation.unwrap().symptom, "confirmed too early");
 }

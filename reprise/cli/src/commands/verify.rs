@@ -149,7 +149,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         note(format_args!("note: no more fresh seeds were tried: {error}"));
     }
 
-    if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed) {
+    // A good commit of a bisection comes before the bug, and is no fix.
+    if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed && !cx.bisect) {
         let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
         let mut covered = evidence.covered();
         covered.0.retain(|name, _| left_out == 0 || !foreign.contains(name));

@@ -180,3 +180,50 @@ fn deleting_a_broken_assertion_that_need_not_be_hit_is_no_fix() {
         }
     }
 }
+
+/// The command that verifies the first finding of a hunt.
+fn verify_first(workdir: &Workdir) -> String {
+    format!("verify {} --seeds 0 --jobs 2", text(&run(workdir, 1, HUNT)["findings"][0]["id"]))
+}
+
+#[test]
+fn putting_a_broken_assertion_out_of_reach_is_no_fix_and_nor_is_a_bisection() {
+    let [declared, met] = [false, true].map(|it| line("always", true, it, it));
+    let workdir = system("", &declared, &line("always", true, true, false));
+    let verify = verify_first(&workdir);
+    for (second, flag, status, is_gone) in
+        [(":", "", 3, false), (&met, "--bisect", 0, false), (&met, "", 0, true)]
+    {
+        workdir.write("reprise.toml", &system("", &declared, second).read("reprise.toml"));
+        run(&workdir, status, format!("{verify} {flag}").trim());
+        assert_eq!(run(&workdir, 0, "findings")["findings"][0]["label"] == "gone", is_gone);
+    }
+}
+
+#[test]
+fn weakening_a_broken_promise_is_no_fix() {
+    let loses = "while :; do i=$(od -An -N8 -tx8 /dev/urandom); \
+                 printf 'history: 1 add s %s\\nhistory: 1 ok\\n' $i; \
+                 printf 'history: 1 members s\\nhistory: 1 ok\\n'; sleep 0.5; done";
+    let workdir = system("promises.sets = ['fresh']", ":", ":");
+    let file = workdir.read("reprise.toml").replace("exec sleep 999", &loses.replace('\\', "\\\\"));
+    let file = file.replace("read_only = {", "read_only = { '/usr/bin/od' = '/bin/od',");
+    workdir.write("reprise.toml", &file);
+    let verify = verify_first(&workdir);
+    workdir.write("reprise.toml", &file.replace("['fresh']", "[]"));
+    assert!(run(&workdir, 3, &verify).to_string().contains("sets: Fresh"));
+}
+
+#[test]
+fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
+    let keeps = "while :; do echo history: 1 read k; read v <k || v=nil; echo history: 1 ok $v; \
+                 [ $v = a ] || { echo history: 1 write k a; echo a >k; echo history: 1 ok; }; \
+                 sleep 0.1; done";
+    let workdir = system("damaged_disks = 1", ":", ":");
+    let file =
+        workdir.read("reprise.toml").replace("crash", "wipe").replace("exec sleep 999", keeps);
+    workdir.write("reprise.toml", &file);
+    let verify = verify_first(&workdir);
+    workdir.write("reprise.toml", &file.replace("damaged_disks = 1", ""));
+    assert!(run(&workdir, 3, &verify).to_string().contains("`wipe`"));
+}

@@ -46,15 +46,18 @@ static void assert_true(void) {
 
 // It asks for a byte again and again. Its name says how it shows a reply, and whether it gives up.
 static void ask(void) {
-    struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr("10.0.0.1")}};
+    struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr(strstr(name, "second") ? "10.0.0.2" : "10.0.0.1")}};
     if (strstr(name, "asserts_at_start")) assert_true();
+    if (strstr(name, "asserts_once_tried")) sleep(1);
     for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {
         int connection = socket(AF_INET, SOCK_STREAM, 0);
         setsockopt(connection, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
-        int is_served = !connect(connection, (void *)&server, 16) && read(connection, &(char){0}, 1) == 1;
+        char reply;
+        int is_served = !connect(connection, (void *)&server, 16) && read(connection, &reply, 1) == 1 && reply != 'E';
         failures = is_served ? 0 : failures + 1;
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();
+        if (strstr(name, "asserts_once_tried") && !replies++) assert_true();
         close(connection);
     }
     exit(0);
@@ -225,9 +228,10 @@ int main(int count, char **arguments) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
     if (strstr(name, "server")) {
+        const char *reply = IS("server_errs_after_restart") && is_restart ? "E" : "!";
         int is_deaf = IS("deaf_server") || IS("server_deaf_after_restart") && is_restart;
         for (int listener = listen_on(is_deaf ? 5001 : 5000), peer;; close(peer))
-            if (peer = accept(listener, NULL, NULL), getenv("REPLY")) send(peer, "!", 1, MSG_NOSIGNAL);
+            if (peer = accept(listener, NULL, NULL), getenv("REPLY")) send(peer, reply, 1, MSG_NOSIGNAL);
     }
     if (!strncmp(name, "ask", 3)) ask();
     if (IS("patient_client")) patient_client();

@@ -381,3 +381,38 @@ fn a_clients_subshell_may_die_of_sigpipe() {
     let workdir = system(&(machine("node", &["server"]) + &client), CRASHES);
     run(&workdir, 0, "hunt --seeds 0..4 --jobs 1 --no-shrink --properties client_exit");
 }
+
+#[test]
+fn a_client_whose_first_attempt_meets_a_fault_still_shows_work() {
+    let workdir = asking("server", "ask_asserts_once_tried");
+    workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("\"10ms\"", "\"2s\""));
+    run(&workdir, 0, "hunt --seeds 0..16 --jobs 1 --no-shrink");
+}
+
+#[test]
+fn replies_to_one_client_do_not_excuse_that_another_starves() {
+    let beside_another = |server| {
+        let workdir = asking(server, "ask_asserts_once_served");
+        let other = machine("node", &["server"])
+            + "env.REPLY = \"yes\"\n"
+            + &machine("client", &["ask_second_asserts_once_served"]);
+        let text = workdir.read("reprise.toml").replace("[profile]", &(other + "[profile]"));
+        workdir.write("reprise.toml", &text);
+        workdir
+    };
+    hunt(&beside_another("server"), 0);
+    let hunt = hunt(&beside_another("server_deaf_after_restart"), 1);
+    assert_eq!(hunt["findings"][0]["symptom"], "no replies");
+}
+
+#[test]
+#[should_panic(expected = "errors count as replies")]
+fn known_issue_a_server_that_only_gives_errors_passes_without_a_history() {
+    let workdir = asking("server_errs_after_restart", "ask_asserts_once_served");
+    let mut plan = run(&workdir, 0, "plan 0");
+    plan["faults"] =
+        json!([{ "at": "2s", "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" }]);
+    workdir.write("plan.json", &plan.to_string());
+    let replay = run(&workdir, 0, "replay plan.json");
+    assert_eq!(replay["violation"]["property"], "liveness", "errors count as replies");
+}

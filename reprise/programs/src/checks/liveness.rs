@@ -19,6 +19,7 @@ pub const LIVENESS: (&str, &str) =
 /// The symptom of a run in which the clients gave the checks nothing to judge.
 pub const NO_WORK: &str = "no work shown";
 const NO_REPLIES: &str = "no replies";
+const GOT_NO_REPLIES: &str = "got no more replies, as it did without faults";
 /// So many calls of one kind may fail in a row late in the calm. The last may not have had the time.
 const FAILURES_MAX: usize = 2;
 /// A singleton that takes longer to get its first reply is not run again.
@@ -66,9 +67,8 @@ pub struct Liveness {
     pub finished: BTreeMap<NodeId, Finish>,
     /// When each machine last got input from another.
     pub received: BTreeMap<NodeId, Span>,
-    /// Machines that have reached an SDK assertion after some such input. An earlier assertion says
-    /// nothing about the others.
-    pub asserted: BTreeSet<NodeId>,
+    /// Machines that have reached an SDK assertion which judges such input.
+    asserted: BTreeSet<NodeId>,
     pub had_faults: bool,
     /// The run's template, if it has no last command and so its drivers must show recovery.
     pub driving_template: Option<&'static str>,
@@ -103,6 +103,22 @@ impl Liveness {
         }
     }
 
+    /// An assertion that comes before any input says nothing about replies, unless it follows one
+    /// when there are no faults. An SDK does not report it again when it does so here.
+    pub fn note_assertion(&mut self, machine: NodeId, message: &str) {
+        let assertion = (machine.0, message.to_string());
+        if self.received.contains_key(&machine)
+            || loaded().description.trial.judged_replies.contains(&assertion)
+        {
+            self.asserted.insert(machine);
+            trial::note(|trial| trial.judged_replies.insert(assertion));
+        }
+    }
+
+    fn has_judged_reply(&self, machine: NodeId) -> bool {
+        self.asserted.contains(&machine) && self.received.contains_key(&machine)
+    }
+
     /// Doubles the calm, or makes it as long as `limit`. Gives the time added, if there is any.
     pub fn lengthen(&mut self, now: Span, limit: Span) -> Option<Span> {
         let calm = now - self.calm_at;
@@ -130,6 +146,9 @@ impl Liveness {
         trial::note(|trial| {
             let running = clients().filter(|client| !self.finished.contains_key(client));
             trial.running_until = running.map(|client| (client.0, self.length)).collect();
+            let served = clients().filter(|&it| self.has_judged_reply(it) && self.is_served(it));
+            let silent = served.filter(|&it| calls.iter().all(|call| call.machine != it));
+            trial.served_clients = silent.map(|it| it.0).collect();
             trial.regular_calls = self.regular_calls(calls);
             (trial.had_late_input, trial.showed_work) =
                 (self.has_late_input(), self.shows_work(calls));
@@ -167,10 +186,12 @@ impl Liveness {
             return Ok(());
         }
         if let Some(template) = self.driving_template.filter(|_| calls.is_empty()) {
-            return self.check_drivers_are_served(template);
+            self.check_drivers_are_served(template)?;
+        } else {
+            self.check_work_was_shown(calls)?;
+            self.check_work_went_on(calls)?;
         }
-        self.check_work_was_shown(calls)?;
-        self.check_work_went_on(calls)
+        self.check_each_client_is_served()
     }
 
     /// The machines and kinds of call that, once begun, never paused for a quarter of the calm.
@@ -242,8 +263,33 @@ impl Liveness {
         .filter(none_since))
     }
 
+    fn is_served(&self, client: NodeId) -> bool {
+        self.received.get(&client) >= Some(&self.recovered_by)
+    }
+
+    /// A client that ends in good time has no need of further replies.
+    fn is_starved(&self, client: NodeId) -> bool {
+        let had_no_input = self.received.get(&client) < Some(&self.first_deadline);
+        !self.is_served(client)
+            && self.finished.get(&client).is_none_or(|it| it.at > self.first_end && had_no_input)
+    }
+
     fn has_late_input(&self) -> bool {
-        clients().any(|client| self.received.get(&client) >= Some(&self.recovered_by))
+        clients().any(|client| self.is_served(client))
+    }
+
+    /// Assertions stand in for one machine's history, so replies to another excuse nothing.
+    fn check_each_client_is_served(&self) -> Result<(), Violation> {
+        let mut expected = loaded().description.trial.served_clients.iter().copied().map(NodeId);
+        let starved = expected.find(|&it| self.is_starved(it));
+        starved.map_or(Ok(()), |client| Err(self.unserved(client, NO_REPLIES, GOT_NO_REPLIES)))
+    }
+
+    fn unserved(&self, client: NodeId, symptom: &str, what: &str) -> Violation {
+        let since = self.recovered_by;
+        let summary =
+            format!("Nothing shows that the system serves after {since}: {client} {what}.");
+        Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) }
     }
 
     fn are_commands_served(&self) -> bool {
@@ -316,11 +362,6 @@ impl Liveness {
         {
             return Ok(());
         }
-        let since = self.recovered_by;
-        let is_starved = |client: NodeId, finish: Option<&Finish>| {
-            let had_no_input = self.received.get(&client) < Some(&self.first_deadline);
-            finish.is_none_or(|finish| finish.at > self.first_end && had_no_input)
-        };
         let failure = |client: NodeId| {
             let until = trial.running_until.get(&client.0)?;
             let (symptom, what) = match self.finished.get(&client) {
@@ -330,14 +371,12 @@ impl Liveness {
                         "exited at {at}, which it did not do without faults. It must keep trying"
                     ),
                 ),
-                finish if !has_history && trial.had_late_input && is_starved(client, finish) => {
-                    (NO_REPLIES, "got no more replies, as it did without faults".into())
+                _ if !has_history && trial.had_late_input && self.is_starved(client) => {
+                    (NO_REPLIES, GOT_NO_REPLIES.into())
                 }
                 _ => return None,
             };
-            let summary =
-                format!("Nothing shows that the system serves after {since}: {client} {what}.");
-            Some(Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) })
+            Some(self.unserved(client, symptom, &what))
         };
         clients().find_map(failure).map_or(Ok(()), Err)
     }

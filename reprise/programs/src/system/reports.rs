@@ -212,8 +212,9 @@ impl Programs {
             self.readiness.meet(Condition::SetupComplete);
         }
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
-        let has_received = self.liveness.received.contains_key(&node);
-        self.liveness.asserted.extend((assertion.hit && has_received).then_some(node));
+        if assertion.hit {
+            self.liveness.note_assertion(node, &assertion.message);
+        }
         assertions::check(world, node, &assertion)?;
         let name = &assertion.message;
         if let Some(site) = loaded().probe(name) {
