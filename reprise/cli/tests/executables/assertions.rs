@@ -183,7 +183,10 @@ fn deleting_a_broken_assertion_that_need_not_be_hit_is_no_fix() {
 
 /// The command that verifies the first finding of a hunt.
 fn verify_first(workdir: &Workdir) -> String {
-    format!("verify {} --seeds 0 --jobs 2", text(&run(workdir, 1, HUNT)["findings"][0]["id"]))
+    format!(
+        "verify {} --seeds 0 --variations 64 --jobs 2",
+        text(&run(workdir, 1, HUNT)["findings"][0]["id"])
+    )
 }
 
 #[test]
@@ -196,7 +199,7 @@ fn putting_a_broken_assertion_out_of_reach_is_no_fix_and_nor_is_a_bisection() {
     {
         workdir.write("reprise.toml", &system("", &declared, second).read("reprise.toml"));
         run(&workdir, status, format!("{verify} {flag}").trim());
-        assert_eq!(run(&workdir, 0, "findings")["findings"][0]["label"] == "gone", is_gone);
+        assert_eq!(workdir.json(0, "findings")["findings"][0]["label"] == "gone", is_gone);
     }
 }
 
