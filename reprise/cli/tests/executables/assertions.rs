@@ -214,7 +214,7 @@ fn weakening_a_broken_promise_is_no_fix() {
     workdir.write("reprise.toml", &file);
     let verify = verify_first(&workdir);
     workdir.write("reprise.toml", &file.replace("['fresh']", "[]"));
-    assert!(run(&workdir, 3, &verify).to_string().contains("sets: Fresh"));
+    assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
 }
 
 #[test]
@@ -228,5 +228,5 @@ fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
     workdir.write("reprise.toml", &file);
     let verify = verify_first(&workdir);
     workdir.write("reprise.toml", &file.replace("damaged_disks = 1", ""));
-    assert!(run(&workdir, 3, &verify).to_string().contains("`wipe`"));
+    assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
 }
