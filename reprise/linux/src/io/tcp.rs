@@ -25,7 +25,6 @@ pub(super) struct Connection {
     is_accepted: bool,
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
-    is_accepted: bool,
 }
 
 impl Connection {
@@ -37,7 +36,6 @@ impl Connection {
             input_shut: false,
             is_accepted: !is_connecting,
             holds_port,
-            is_accepted: !is_connecting,
         }
     }
 }
