@@ -71,6 +71,8 @@ pub enum CheckEvent {
     SnapshotSaved { lender: NodeId, bytes: u64 },
     /// It no longer needs that snapshot.
     SnapshotDiscarded,
+    /// It is giving up a log that ends at `last`, for a part of that or a snapshot, which ends at `kept`.
+    LogReplaced { last: Position, kept: Position },
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
     /// It copied entries until it had all of a peer's log.

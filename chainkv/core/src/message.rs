@@ -193,6 +193,11 @@ layout!(struct Status {
 });
 
 impl Status {
+    /// Whether damage may keep the node from applying its entries, and so from ever taking more.
+    pub(crate) fn cannot_copy(&self) -> bool {
+        self.damaged && self.congested
+    }
+
     /// Whether it is in a sound chain whose START has committed.
     pub(crate) fn is_serving(&self) -> bool {
         self.healthy && self.route.is_some_and(|it| it.epoch == self.promised)

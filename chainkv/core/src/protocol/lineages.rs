@@ -3,7 +3,6 @@
 //! up its data and exits, so that no vote, route or session survives.
 
 use super::Protocol;
-use super::catch_up::Fetched;
 use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
@@ -279,50 +278,11 @@ impl Protocol {
     }
 
     /// The process must end next, as superseded.
-    fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
+    pub(super) fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
         sometimes!(io.host, "lineage.data_given_up");
         if let Err(error) = self.store.mark_successor(&*io.host.disk(), successor) {
             warning!(io.host, "the lineage to go on in could not be saved: {error}");
         }
-    }
-
-    /// Whether this node followed its lineage in place, with a log that only ranks below the fork. That
-    /// need not be a prefix, and an earlier lineage may have committed what it has beyond one.
-    fn may_hold_lost_writes(&self) -> bool {
-        self.lineage().may_have_dropped(self.store.log.last()) && self.store.has_had_clients()
-    }
-
-    pub(super) fn set_aside_before_cut(
-        &self,
-        io: &mut Io<'_>,
-        fetched: &Fetched,
-    ) -> Result<(), StorageError> {
-        if self.may_hold_lost_writes() && fetched.replaces_requests_of(&self.store) {
-            return Err(self.set_lost_writes_aside(io));
-        }
-        Ok(())
-    }
-
-    /// A snapshot does not show what it replaces. Only while a chain serves is a mere doubt worth a
-    /// blank disk, since otherwise disks that were rolled back would leave no quorum.
-    pub(super) fn set_aside_before_snapshot(
-        &self,
-        io: &mut Io<'_>,
-        snapshot: Position,
-    ) -> Result<(), StorageError> {
-        if self.may_hold_lost_writes()
-            && !self.store.log.is_blank()
-            && !self.store.reaches(snapshot)
-            && self.knows_sound_chain(io.host.now())
-        {
-            return Err(self.set_lost_writes_aside(io));
-        }
-        Ok(())
-    }
-
-    fn set_lost_writes_aside(&self, io: &mut Io<'_>) -> StorageError {
-        self.name_successor(io, *self.lineage());
-        StorageError::Superseded("this node's log may hold writes that a recovery lacked".into())
     }
 
     /// The log takes the lineage to the disk no later than any entry of it.

@@ -10,6 +10,7 @@ mod backup;
 mod catch_up;
 mod health;
 mod keep;
+mod last_copies;
 mod lease;
 mod lineages;
 mod mend;
@@ -148,16 +149,18 @@ impl Protocol {
             Message::Fetched { after, entries, last_position, committed } => {
                 self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed };
-                self.set_aside_before_cut(io, &fetched)?;
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
-                if self.catch_up.on_fetched(io, &mut self.store, need, from, fetched) {
+                if self.may_take_entries(io, from, &fetched)?
+                    && self.catch_up.on_fetched(io, &mut self.store, need, from, fetched)
+                {
                     self.reconfiguration.copy_advanced(io, None);
                 }
             }
             Message::SnapshotOffer { snapshot } => {
-                self.set_aside_before_snapshot(io, snapshot)?;
-                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
+                if self.may_take_snapshot(io, from, snapshot)? {
+                    self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
+                }
             }
             Message::SnapshotFetch { reach, file, offset, length, verify } => {
                 let answer =
@@ -414,6 +417,14 @@ impl Protocol {
                     Err(error) if error.is_damage() => self.catch_up.begin_again(io, &error),
                     file => self.catch_up.snapshot.written(io, file?),
                 }
+            }
+            JobOutput::Duplicated(Ok(last), engine) => {
+                store.duplicated(last, engine);
+                self.catch_up.wake();
+            }
+            JobOutput::Duplicated(Err(error), _) => {
+                warning!(io.host, "the data could not be copied: {error}");
+                return Err(self.set_lost_writes_aside(io));
             }
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);

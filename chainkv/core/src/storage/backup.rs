@@ -350,7 +350,7 @@ fn checksums(disk: &dyn Disk) -> Result<Manifest, DiskError> {
 }
 
 /// The checksum of a file as its device holds it. It is meanwhile written to `copy` and synced.
-fn checksum(file: &dyn File, copy: Option<&dyn File>) -> Result<u64, DiskError> {
+pub(super) fn checksum(file: &dyn File, copy: Option<&dyn File>) -> Result<u64, DiskError> {
     file.drop_cache()?;
     let (size, mut hasher, mut buffer) = (file.size()?, Xxh3::new(), Vec::new());
     for offset in (0..size).step_by(BUFFER_BYTES as usize) {

@@ -114,6 +114,7 @@ impl Store {
             is_restored,
             restored_to: if is_restored { super::backup::restored_to(&*disk)? } else { None },
             is_marking: false,
+            duplicated: None,
             found_damage: false,
             found_incoming: Incoming::recover(&*disk, checkpoint)?,
             strays: directory::strays(&*disk, &**table.view())?,

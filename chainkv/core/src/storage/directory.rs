@@ -53,6 +53,7 @@ pub(super) fn open_engine(
 ) -> Result<Box<dyn Engine>, StorageError> {
     disk.sync()?;
     let names = disk.list()?;
+    super::duplicate::remove_unfinished(&**disk, &names)?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
     if exists(OUTDATED) {
         return Err(StorageError::Outdated);
@@ -239,7 +240,7 @@ pub(super) fn set_aside(
 }
 
 /// An operator may have deleted some, so a count could name files that are still here.
-fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
+pub(super) fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
     let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
     names.filter_map(number).max().map_or(0, |last| u64::from(last) + 1)
 }

@@ -27,7 +27,9 @@ impl Store {
     /// may be written.
     pub(crate) fn install(&mut self, host: &mut dyn Host, incoming: Incoming) {
         assert!(incoming.source.is_some_and(|(_, position)| !self.reaches(position)));
+        let last = self.log.last();
         let outdated = self.replace_in_memory(host, incoming);
+        emit!(host, CheckEvent::LogReplaced { last, kept: self.checkpoint });
         self.adopt(host, outdated, Vec::new());
     }
 

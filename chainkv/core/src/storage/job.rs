@@ -2,7 +2,7 @@
 
 use crate::engine::{Engine, FailedRead, Merged, StorageError};
 use crate::storage::{Found, Growth, Incoming, Loan, Log, PartialFile, ReadError, Scrubbed};
-use crate::{Message, ReadId};
+use crate::{Message, Position, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -55,6 +55,8 @@ pub(crate) enum JobOutput {
     EmptyStateMade(Result<Incoming, StorageError>),
     /// It has taken the place of this node's state.
     SnapshotAdopted(Result<Box<dyn Engine>, StorageError>),
+    /// The data has a duplicate, whose log ends here.
+    Duplicated(Result<Position, DiskError>, Box<dyn Engine>),
 }
 
 impl JobOutput {

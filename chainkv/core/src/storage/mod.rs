@@ -11,6 +11,7 @@ mod checkpoints;
 mod count;
 mod damage;
 mod directory;
+mod duplicate;
 mod free_space;
 mod import;
 mod incoming;
@@ -86,6 +87,8 @@ pub(crate) struct Store {
     is_marking: bool,
     /// Where the log ended, if the data was picked by restoring a backup.
     restored_to: Option<Position>,
+    /// Where it ended when a duplicate was made; see `duplicate.rs`.
+    duplicated: Option<Position>,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.

@@ -4,6 +4,7 @@
 use crate::lab::{ALL, Lab};
 use crate::waits::read_superseded;
 use reprise::test::{Action, Pick, Span};
+use std::collections::BTreeSet;
 
 fn index(lab: &Lab, machine: usize, name: &str) -> u64 {
     lab.field(machine, name).parse().expect("the node is running")
@@ -122,18 +123,26 @@ fn stranded_behind(seed: u64) -> Option<(Lab, [usize; 3], usize, usize)> {
     Some((lab, chain, proposer, copier))
 }
 
-/// This pins a known issue. The copier should give its data up by itself.
 #[test]
-fn if_the_dead_end_is_the_longer_log_the_copier_stays_out_until_it_is_wiped() {
+fn the_copier_also_gives_its_data_up_if_the_dead_end_is_the_longer_log() {
     let (mut lab, chain, proposer, copier) = (0..32).find_map(stranded_behind).unwrap();
     let all = recover_from(&mut lab, chain, proposer, copier);
-    lab.wait(Span::secs(20));
-    assert!(!lab.is_chain(&all));
-    assert_eq!(lab.get(copier, "key"), "old");
-
-    lab.wipe(&[copier]);
-    lab.start(&[copier]);
     lab.await_chain(&all);
+    assert_eq!(lab.get(copier, "key"), "old");
+    assert_eq!(read_superseded(&lab, copier), value());
+}
+
+#[test]
+fn a_recovery_that_names_both_the_copier_and_the_dead_end_succeeds_when_it_is_repeated() {
+    let (mut lab, chain, proposer, copier) = stranded(Lab::founded(0), 1);
+    let named = [proposer, copier, chain[0]];
+    lab.wipe(&chain);
+    lab.start(&chain[..1]);
+    lab.split(&[&named]);
+    assert_eq!(lab.force(&named), "+OK");
+    lab.until(|lab| lab.exits() == [copier]);
+    lab.recover(&named);
+    assert_eq!(read_superseded(&lab, copier), value());
 }
 
 #[test]
@@ -165,8 +174,8 @@ fn a_backup_after_a_recovery_from_a_dead_end_has_none_of_the_copiers_data() {
 }
 
 /// A former member holds a write, but not the START that committed it, so it ranks below the dead end.
-/// It returns once a recovery from that has committed so many `fillers`.
-fn the_only_copy_of_a_write_returns(fillers: usize) {
+/// It is off. Gives the chain that has that START, the proposer of the dead end, and that member.
+fn with_a_former_member() -> (Lab, [usize; 3], usize, usize) {
     let mut lab = Lab::founded(0);
     let [head, second, mut quorum @ ..] = lab.order_of_chain();
     lab.set(head, "key", "old");
@@ -184,7 +193,12 @@ fn the_only_copy_of_a_write_returns(fillers: usize) {
     lab.lose(|_, _, _| false);
     lab.await_chain(&chain);
     assert_eq!(lab.get(head, "key"), "committed");
+    (lab, chain, proposer, second)
+}
 
+/// It returns once a recovery from the dead end has committed so many `fillers`.
+fn the_only_copy_of_a_write_returns(fillers: usize) {
+    let (mut lab, chain, proposer, second) = with_a_former_member();
     let all = recover_from(&mut lab, chain, proposer, second);
     (0..fillers).for_each(|_| lab.set(proposer, "filler", &value()));
     lab.start(&[second]);
@@ -201,4 +215,91 @@ fn a_write_that_a_recovery_lacked_is_set_aside_and_not_cut_off() {
 #[test]
 fn a_write_that_a_recovery_lacked_is_set_aside_and_not_replaced_by_a_snapshot() {
     the_only_copy_of_a_write_returns(60);
+}
+
+/// It returns before the recovery, and hears the dead end. Gives it, the proposer and a blank node.
+fn before_a_recovery() -> (Lab, [usize; 3]) {
+    let (mut lab, chain, proposer, second) = with_a_former_member();
+    let named = [second, proposer, chain[0]];
+    lab.wipe(&chain);
+    lab.split(&[&named]);
+    lab.start(&named);
+    lab.wait(Span::secs(10));
+    (lab, named)
+}
+
+fn sets_aside(lab: &Lab, machine: usize) -> usize {
+    let names = lab.disk(machine).files().into_iter().map(|(name, _)| name);
+    let number =
+        |name: String| Some(name.strip_prefix("superseded.")?.split_once('.')?.0.to_owned());
+    BTreeSet::from_iter(names.filter_map(number)).len()
+}
+
+#[test]
+fn a_node_that_hears_a_dead_end_before_the_recovery_keeps_its_write() {
+    let (mut lab, chain, proposer, second) = with_a_former_member();
+    lab.split(&[&[proposer, second]]);
+    lab.start(&[second]);
+    lab.wait(Span::secs(10));
+    assert_eq!(sets_aside(&lab, second), 0);
+    let all = recover_from(&mut lab, chain, proposer, second);
+    lab.await_chain(&all);
+    assert_eq!(read_superseded(&lab, second), "committed");
+}
+
+#[test]
+fn a_node_that_takes_part_in_the_recovery_sets_its_write_aside_and_runs_on() {
+    for ordered in 0..3 {
+        let (mut lab, mut named @ [second, ..]) = before_a_recovery();
+        named.swap(0, ordered);
+        lab.recover(&named);
+        assert_eq!((lab.get(second, "key"), lab.exits()), ("old".into(), vec![]));
+        assert_eq!(read_superseded(&lab, second), "committed");
+    }
+}
+
+#[test]
+fn a_power_loss_at_any_step_of_that_leaves_one_whole_duplicate() {
+    for step in 0..12 {
+        let (mut lab, named @ [second, proposer, _]) = before_a_recovery();
+        lab.send(proposer, &lab.order(&named));
+        let end = lab.now() + Span::secs(1);
+        while sets_aside(&lab, second) == 0 {
+            assert!(lab.now() < end, "nothing is set aside");
+            lab.wait(Span::micros(100));
+        }
+        lab.wait(Span::micros(200 * step));
+        lab.start(&named);
+        lab.recover(&named);
+        assert_eq!(sets_aside(&lab, second), 1, "at step {step}");
+        assert_eq!(read_superseded(&lab, second), "committed", "at step {step}");
+    }
+}
+
+#[test]
+fn with_no_room_for_a_duplicate_it_renames_its_files() {
+    let (mut lab, named @ [second, proposer, _]) = before_a_recovery();
+    lab.lose(move |_, to, kind| to == second && kind == "fetched");
+    lab.send(proposer, &lab.order(&named));
+    lab.wait(Span::millis(100));
+    lab.leave_room(second, 50);
+    lab.lose(|_, _, _| false);
+    lab.until(|lab| lab.exits() == [second]);
+    lab.lift_room_limit(second);
+    lab.recover(&named);
+    assert_eq!((sets_aside(&lab, second), &*read_superseded(&lab, second)), (1, "committed"));
+}
+
+/// The recovered chain has lost a disk and its power, so the returning disk must not become blank.
+#[test]
+fn a_write_is_set_aside_before_a_snapshot_though_no_chain_serves() {
+    let (mut lab, chain, proposer, second) = with_a_former_member();
+    recover_from(&mut lab, chain, proposer, second);
+    (0..60).for_each(|_| lab.set(proposer, "filler", &value()));
+    lab.wipe(&chain[1..2]);
+    lab.split(&[&ALL]);
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    assert_eq!((lab.get(second, "key"), lab.exits()), ("old".into(), vec![]));
+    assert_eq!(read_superseded(&lab, second), "committed");
 }

@@ -75,13 +75,10 @@ pub(super) struct Fetched {
 }
 
 impl Fetched {
-    /// Whether taking these entries would cut more than STARTs off the log of `store`.
-    pub(super) fn replaces_requests_of(&self, store: &Store) -> bool {
-        let is_request = |entry: &Entry| !matches!(entry, Entry::Start(_));
-        self.last_position > store.log.last()
-            && first_contradiction(store, self.after, &self.entries).is_some_and(|index| {
-                index > store.committed() && store.log.unapplied_after(index - 1).any(is_request)
-            })
+    /// The first index of the log of `store` that this log would replace.
+    pub(super) fn first_cut(&self, store: &Store) -> Option<u64> {
+        first_contradiction(store, self.after, &self.entries)
+            .filter(|_| self.last_position > store.log.last())
     }
 
     /// With the entries of `next` too, if they follow its own.
@@ -127,6 +124,11 @@ impl CatchUp {
 
     fn is_copying_snapshot(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.sends_snapshot)
+    }
+
+    /// Whether entries or an offer of a snapshot from this node would be taken.
+    pub(super) fn awaits_log(&self, from: NodeId) -> bool {
+        self.source.as_ref().is_some_and(|source| source.node == from && !source.sends_snapshot)
     }
 
     pub(super) fn awaits_store(&self) -> bool {
@@ -453,6 +455,7 @@ fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<E
                 if !is_uncommitted {
                     break;
                 }
+                emit!(io.host, CheckEvent::LogReplaced { last, kept: after });
                 store.log.truncate(after);
             }
             store.log.append(entry);

@@ -81,6 +81,7 @@ impl Protocol {
             self.voted_in = None;
         }
         self.store.log.note_places(self.processes.places);
+        self.reconfiguration.has_confirmed_fork = forks;
         if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
             self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });

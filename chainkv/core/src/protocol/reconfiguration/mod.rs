@@ -26,6 +26,8 @@ use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 pub(super) struct Reconfiguration {
     /// The reply that it has yet to send to the proposer of the epoch that it has promised.
     pending_reply: Option<PendingReply>,
+    /// Whether only an order made a quorum of those that the last CONFIRM named.
+    has_confirmed_fork: bool,
     proposal: Option<Proposal>,
     /// Whether the proposer's timer is running down a backoff.
     backing_off: bool,
@@ -46,6 +48,14 @@ impl Reconfiguration {
 
     pub(super) fn is_forcing(&self) -> bool {
         self.force.is_some()
+    }
+
+    /// Whether the chain change that [`Reconfiguration::need`] is for may lack committed entries.
+    pub(super) fn is_forking(&self) -> bool {
+        match self.pending_reply {
+            Some(PendingReply::Join { .. }) => self.has_confirmed_fork,
+            _ => self.proposal.as_ref().is_some_and(|it| it.forks),
+        }
     }
 
     /// Whether others have been asked to seal for this node's proposal.
@@ -297,6 +307,10 @@ impl Protocol {
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.
     fn is_close(&self, now: Instant) -> bool {
+        if self.status(now).cannot_copy() {
+            let last = self.store.log.last();
+            return self.health.peers.reachable(now).all(|(_, peer)| peer.last_position <= last);
+        }
         let reach = self.store.log.last().index + self.settings.join_lag_entries;
         self.catch_up.is_caught_up(&self.store, &self.health, now)
             || self.health.peers.reachable(now).all(|(_, peer)| peer.last_position.index <= reach)

@@ -23,7 +23,7 @@ pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Sto
     let is_near = status.caught_up || status.last_position.index >= enough;
     // A member of the last chain lacks no more than was on its way down.
     let was_member = store.last_chain().is_some_and(|last| last.members.contains(&member(report)));
-    (is_near || was_member) && status.slow.is_none()
+    (is_near || was_member) && status.slow.is_none() && !status.cannot_copy()
 }
 
 /// This node as head, then as many as possible of those that are ready and linked to each other.
@@ -45,9 +45,11 @@ pub(super) fn select_members(
 
     let mut spare = Vec::new();
     for (node, status) in candidates {
-        let fits = picked.len() < longest && (take_all || best.contains(node));
+        let fits =
+            picked.len() < longest && ((take_all && !status.cannot_copy()) || best.contains(node));
         if fits { &mut picked } else { &mut spare }.push((node, status));
     }
+    spare.sort_by_key(|(_, status)| status.cannot_copy());
     let lacking = MAJORITY.saturating_sub(picked.len());
     sometimes!(io.host, lacking > 0, "chain.padded_with_laggards");
     picked.extend(&spare[..lacking]);
