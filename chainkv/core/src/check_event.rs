@@ -63,6 +63,8 @@ pub enum CheckEvent {
     LineageFollowed,
     /// As the head, it created the START of this chain.
     ChainStarted(Chain),
+    /// As a member, it learned that the START of this epoch has committed.
+    StartCommitted(Epoch),
     /// A checkpoint of the log up to `index` is durable.
     Checkpointed { index: u64 },
     /// It removed checkpointed log files.

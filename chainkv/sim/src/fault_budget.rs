@@ -1,6 +1,7 @@
 //! How much damage chainkv claims to survive.
 
 use crate::checks::Chains;
+use crate::checks::losses::has_replaced_machine;
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, NODES, recover};
 use reprise::{Damage, DamageKind, Inspector, NodeId, Survival};
@@ -23,7 +24,7 @@ pub fn survives(damage: &[Damage]) -> Survival {
     }
 }
 
-/// Beyond that, any disks may be emptied or rolled back while another replica is intact. The last intact
+/// Beyond that, any disks may be damaged or replaced while another replica is intact. The last intact
 /// one may be emptied too, unless an old disk could then serve: the store must be right, or silent.
 pub fn survives_now(
     world: &dyn Inspector,
@@ -32,10 +33,7 @@ pub fn survives_now(
     damage: &[Damage],
 ) -> Survival {
     let (assured, last) = (survives(damage), damage.last().expect("it asks about some damage"));
-    // Corruption and replaced machines lie in wait, so a later chain may have no intact member.
-    let is_plain =
-        damage.iter().all(|it| matches!(it.kind, DamageKind::Wipe | DamageKind::Rollback));
-    if assured == Survival::Everything || !is_plain {
+    if assured == Survival::Everything {
         return assured;
     }
     let is_emptied = |&node: &NodeId| {
@@ -48,9 +46,10 @@ pub fn survives_now(
     let are_most_emptied = || (0..NODES as u8).map(NodeId).filter(is_emptied).count() > NODES / 2;
     // Until a recovery that may lose writes is over, the disks that it left out are old ones.
     let is_settled = !chains.losses.is_in_doubt();
-    if is_settled && chains.intact().any(|node| node != last.node) {
+    if is_settled && chains.can_spare(last.node) {
         Survival::Everything
     } else if last.kind == DamageKind::Wipe
+        && !has_replaced_machine(world)
         && ((is_settled && !chains.has_old_disk()) || are_most_emptied())
     {
         Survival::SafetyOnly

@@ -59,6 +59,8 @@ pub struct Details {
     pub ended: Option<EventTime>,
     /// Where the store says that it took effect.
     pub hint: Option<Hint>,
+    /// The lineage in which it says so.
+    pub lineage: LineageId,
 }
 
 #[derive(Clone, Copy)]
@@ -249,7 +251,8 @@ impl Record {
 
     fn hint(&mut self, effect: Effect, request: Option<RequestKey>) {
         self.history.hint(effect.op, effect.hint.order());
-        self.details[effect.op.0 as usize].hint = Some(effect.hint);
+        let details = &mut self.details[effect.op.0 as usize];
+        (details.hint, details.lineage) = (Some(effect.hint), effect.lineage);
         self.effects.push((effect, request));
     }
 

@@ -30,7 +30,11 @@ impl Protocol {
                 && self.knows_sound_chain(io.host.now());
             let is_dropped = (is_awaited && is_forced)
                 || ((is_awaited || has_prevailed) && self.may_hold_lost_writes());
-            return if is_dropped { Err(self.set_lost_writes_aside(io)) } else { Ok(true) };
+            return if is_dropped && !self.is_stopping() {
+                Err(self.set_lost_writes_aside(io))
+            } else {
+                Ok(true)
+            };
         }
         let is_request = |entry: &Entry| entry.request().is_some();
         if !self.store.log.unapplied_after(first - 1).any(is_request) {
@@ -66,7 +70,9 @@ impl Protocol {
 
     /// Beside a serving chain the disk may as well become blank, which takes no time and no room.
     fn preserve_lost_writes(&mut self, io: &mut Io<'_>) -> Result<bool, StorageError> {
-        if self.knows_sound_chain(io.host.now()) && !self.store.has_duplicate() {
+        if self.is_stopping() {
+            return Ok(false);
+        } else if self.knows_sound_chain(io.host.now()) && !self.store.has_duplicate() {
             return Err(self.set_lost_writes_aside(io));
         }
         Ok(self.preserve_in_place(io))

@@ -7,7 +7,7 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Status};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -144,7 +144,7 @@ impl Protocol {
             // A later heartbeat finds the snapshot gone.
             self.catch_up.stop();
             self.catch_up.snapshot.discard(io);
-        } else if may_give_up {
+        } else if may_give_up && !self.is_stopping() {
             self.name_successor(io, *other);
             let (ours, theirs) = (self.lineage().id, other.id);
             return Err(StorageError::Superseded(format!(
@@ -275,6 +275,11 @@ impl Protocol {
         }
         self.catch_up.stop();
         self.enter_lineage(io, lineage);
+    }
+
+    /// An exit would cut its clients off, so it leaves giving data up to the next process.
+    pub(super) fn is_stopping(&self) -> bool {
+        self.health.slow() == Some(Slowness::Stopping)
     }
 
     /// The process must end next, as superseded.

@@ -11,10 +11,10 @@ use crate::engine::StorageError;
 use crate::io::{Io, info};
 use crate::links::LONG_MESSAGE_BYTES;
 use crate::storage::Applied;
-use crate::{Chain, Entry, Epoch, Message, Position};
+use crate::{Chain, CheckEvent, Entry, Epoch, Message, Position};
 use alloc::vec::Vec;
 
-use reprise_host::{Instant, NodeId, Span, always, buggify, sometimes};
+use reprise_host::{Instant, NodeId, Span, always, buggify, emit, sometimes};
 
 /// A message of entries is cut off here, since the next member can pass on none of them until all
 /// have arrived.
@@ -254,6 +254,7 @@ impl Protocol {
         if !member.has_started_by(before) {
             sometimes!(io.host, "start.committed");
             info!(io.host, "chain {} of {:?} is serving", member.chain, member.chain.epoch);
+            emit!(io.host, CheckEvent::StartCommitted(member.chain.epoch));
             let route = member.chain.route();
             self.learn_route(route);
             self.heartbeat(io);

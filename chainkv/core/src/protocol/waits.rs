@@ -76,7 +76,7 @@ impl Protocol {
         let has_only_copies = can_be_forced(nodes().map(|(_, it)| it)).is_err();
         let counted = counted_among_five(&nodes().collect::<Vec<_>>(), &self.processes);
         let replaced = those(&|node, it| is_replaced((node, it), &self.processes));
-        let uncounted = those(&|node, _| !counted.contains(node) && !replaced.contains(node));
+        let uncounted = those(&|node, _| !counted.contains(node));
         let lacks_disks = uncounted.iter().count() > NODES - MAJORITY;
         // Each remedy may end the waits after it.
         [

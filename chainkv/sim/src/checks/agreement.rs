@@ -2,6 +2,8 @@
 //! and with the same replies; and that at the end, recovering each disk gives the same keys and
 //! values. Only the tail's answers reach clients, so nothing else would notice the others' state.
 //!
+//! Once an operator has accepted a loss, each lineage has a history of its own.
+//!
 //! It does not check entries that are not committed, and disks that have fallen behind.
 
 use super::Chains;
@@ -9,7 +11,7 @@ use super::rising_map::RisingMap;
 use crate::describe;
 use crate::record::EventTime;
 use bytes::Bytes;
-use chainkv_core::{Recovered, RequestId};
+use chainkv_core::{LineageId, Recovered, RequestId};
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
@@ -22,10 +24,18 @@ pub type Contents = BTreeMap<Bytes, Bytes>;
 
 #[derive(Default)]
 pub struct Agreement {
+    /// Until a loss is accepted, all lineages share that of `None`.
+    histories: BTreeMap<Option<LineageId>, History>,
+    may_branch: bool,
+    /// The history that grew last, and when.
+    latest: (Option<LineageId>, Span),
+}
+
+#[derive(Default)]
+struct History {
     by_index: RisingMap<Execution>,
     /// By session and machine and lane, and then by sequence number.
     index_of: FxHashMap<(u64, u8, u8), RisingMap<u64>>,
-    executed_at: Span,
 }
 
 #[derive(Clone, Copy)]
@@ -37,18 +47,21 @@ struct Execution {
 }
 
 impl Agreement {
-    fn lane(&mut self, request: RequestId) -> &mut RisingMap<u64> {
-        self.index_of.entry((request.session, request.node.0, request.lane)).or_default()
+    /// An operator has accepted a loss. What all have executed so far is the history of this lineage.
+    pub fn allow_branches(&mut self, current: LineageId) {
+        let shared = self.histories.remove(&None);
+        self.histories.extend(shared.map(|it| (Some(current), it)));
+        (self.may_branch, self.latest.0) = (true, Some(current));
     }
 
     /// Whether the entry was a request's first appearance in the log.
     pub fn was_executed(&self, index: u64) -> bool {
-        self.by_index.get(index).is_some()
+        self.histories.get(&self.latest.0).is_some_and(|it| it.by_index.get(index).is_some())
     }
 
     /// When a request was last executed for the first time.
     pub fn executed_at(&self) -> Span {
-        self.executed_at
+        self.latest.1
     }
 
     pub fn applied(
@@ -56,24 +69,38 @@ impl Agreement {
         world: &dyn Inspector,
         node: NodeId,
         request: RequestId,
-        index: u64,
+        (lineage, index): (LineageId, u64),
         reply_hash: u64,
     ) -> Result<(), Violation> {
+        let (key, moment) = (self.may_branch.then_some(lineage), EventTime::of(world));
+        let execution = Execution { node, request, reply_hash, moment };
+        if self.histories.entry(key).or_default().add(index, execution)? {
+            self.latest = (key, moment.at);
+        }
+        Ok(())
+    }
+}
+
+impl History {
+    fn lane(&mut self, request: RequestId) -> &mut RisingMap<u64> {
+        self.index_of.entry((request.session, request.node.0, request.lane)).or_default()
+    }
+
+    /// Returns whether this is the entry's first execution.
+    fn add(&mut self, index: u64, again: Execution) -> Result<bool, Violation> {
+        let Execution { node, request, reply_hash, .. } = again;
         let (symptom, earlier_index) = match self.by_index.get(index) {
             Some(first) if first.request != request => ("logs diverge", index),
             Some(first) if first.reply_hash != reply_hash => ("replies differ", index),
-            Some(_) => return Ok(()),
+            Some(_) => return Ok(false),
             None => match self.lane(request).add(request.sequence, index) {
                 Some(&earlier) => ("request executed twice", earlier),
                 None => {
-                    let moment = EventTime::of(world);
-                    self.executed_at = moment.at;
-                    self.by_index.add(index, Execution { node, request, reply_hash, moment });
-                    return Ok(());
+                    self.by_index.add(index, again);
+                    return Ok(true);
                 }
             },
         };
-        let again = Execution { node, request, reply_hash, moment: EventTime::of(world) };
         let first = *self.by_index.get(earlier_index).expect("it was executed");
         let both = [(earlier_index, first), (index, again)];
         let line = |(index, Execution { node, request, reply_hash, moment }): (u64, Execution)| {

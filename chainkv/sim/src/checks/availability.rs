@@ -6,8 +6,8 @@
 //! It does not check time in which nodes copy from each other, and how many of the writes succeed.
 
 use super::excuses::{Nodes, steadily_untouched, steady_slowness};
-use super::{Chains, View};
-use chainkv_core::{Epoch, LineageId, Member, Message, NODES, Settings};
+use super::{Chains, View, Waits};
+use chainkv_core::{Epoch, Member, Message, NODES, Settings, Wait};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{NodeId, Span};
@@ -37,8 +37,8 @@ pub struct Availability {
     rivals: [Option<Epoch>; NODES],
     /// By node, the epoch of the last chain in which its voter is known to have served.
     served_in: [Epoch; NODES],
-    /// By node, the lineage in its last heartbeat while some disk was old.
-    lineages: [LineageId; NODES],
+    /// What the disks hold, while some are old or there are replaced machines.
+    waits: Waits,
     /// The longest outage that no fault excused.
     pub longest: Span,
 }
@@ -53,7 +53,7 @@ impl Availability {
             voters_of: None,
             rivals: [None; NODES],
             served_in: Default::default(),
-            lineages: Default::default(),
+            waits: Waits::default(),
             longest: Span::ZERO,
         }
     }
@@ -77,10 +77,10 @@ impl Availability {
     }
 
     pub fn heartbeat(&mut self, chains: &Chains, from: NodeId, bytes: &[u8]) {
-        if chains.has_old_disk()
-            && let Some(Message::Heartbeat(status)) = Message::decode(bytes)
-        {
-            self.lineages[from.index()] = status.lineage.id;
+        let may_wait = chains.has_old_disk() || chains.has_had_two_processes();
+        match may_wait.then(|| Message::decode(bytes)).flatten() {
+            Some(Message::Heartbeat(status)) => self.waits.heard(from, Some(status)),
+            _ => self.waits.heard(from, None),
         }
     }
 
@@ -130,11 +130,13 @@ impl Availability {
         let sound: Nodes =
             std::array::from_fn(|at| sound[at] && !self.is_displaced(view, NodeId(at as u8)));
         let votes = |voter: &&Member| sound[voter.node.index()] && view.chains.is_running(**voter);
+        let may_wait = |wait| self.waits.is_documented(wait, view.chains);
         // A disk has gone back past a recovery.
-        let is_split = view.chains.has_old_disk() && self.lineages != [self.lineages[0]; NODES];
+        let is_split = view.chains.has_old_disk() && self.waits.has_two_lineages();
+        let needs_person = (is_split && may_wait(Wait::Split)) || may_wait(Wait::ReplacedProcess);
         let has_voted = self.voters.iter().any(Option::is_some);
         self.voters.iter().flatten().filter(votes).count() > NODES / 2
-            || (has_voted && sound == [true; NODES] && !is_split)
+            || (has_voted && sound == [true; NODES] && !needs_person)
     }
 
     /// Whether the machine that a node's process replaced has been in a quorum since that process

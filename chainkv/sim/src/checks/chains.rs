@@ -10,12 +10,14 @@ use super::stops::Stop;
 use crate::record::EventTime;
 use chainkv_core::{BootId, Chain, CheckEvent, Epoch, LineageId, Member, NODES};
 use reprise::{Damage, DamageKind, Inspector, NodeId, Span};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 #[derive(Default)]
 pub struct Chains {
     /// In order of epoch, each with its creation.
     started: Vec<(Chain, EventTime)>,
+    /// The epochs of those whose STARTs have committed.
+    committed: BTreeSet<Epoch>,
     /// By epoch, its lineage, and when its quorum was sealed.
     picked: BTreeMap<Epoch, (LineageId, Span)>,
     pub losses: Losses,
@@ -177,8 +179,31 @@ impl Chains {
 
     /// The current members that must hold every acknowledged write, whether they are up or down.
     pub fn intact(&self) -> impl Iterator<Item = NodeId> {
-        let sound = |m: &&Member| self.machines[m.node.index()].sound_boots.contains(&m.boot);
-        self.members().iter().filter(sound).map(|member| member.node)
+        self.members().iter().filter(|it| self.is_sound(it)).map(|member| member.node)
+    }
+
+    fn is_sound(&self, member: &Member) -> bool {
+        self.machines[member.node.index()].sound_boots.contains(&member.boot)
+    }
+
+    /// Whether a replica stays intact if this node's disk is damaged. A chain does not count if its
+    /// tail ended before its START had committed, since no write can depend on it.
+    pub fn can_spare(&self, node: NodeId) -> bool {
+        for (chain, _) in self.started.iter().rev() {
+            let tail = chain.members[chain.members.len() - 1];
+            if chain.members.iter().any(|it| it.node != node && self.is_sound(it)) {
+                if self.committed.contains(&chain.epoch)
+                    || Some(chain) == self.current().map(|it| &it.0)
+                {
+                    return true;
+                }
+            } else if self.committed.contains(&chain.epoch)
+                || self.runs_on(tail, self.machine_of(tail))
+            {
+                break;
+            }
+        }
+        false
     }
 
     /// The running processes of nodes that have never lost data.
@@ -285,6 +310,7 @@ impl Chains {
                     other => other,
                 };
             }
+            &CheckEvent::StartCommitted(epoch) => _ = self.committed.insert(epoch),
             CheckEvent::Submitted { .. } => self.has_had_request = true,
             CheckEvent::LineageFollowed => machine.has_followed = true,
             &CheckEvent::ChainPicked { epoch, lineage, log } => {
@@ -341,6 +367,7 @@ impl Chains {
             | PlacesNamed { .. }
             | LineageBegun(_)
             | ChainStarted(_)
+            | CheckEvent::StartCommitted(_)
             | Submitted { .. } => self.emitted(world, node, event),
             Booted(boot) => self.replaced.push((*boot, world.old_machine(), true)),
             _ => {}
@@ -356,6 +383,7 @@ impl Chains {
     }
 
     fn superseded(&mut self, node: NodeId) {
+        let may_abandon = self.losses.may_abandon(self.lineage());
         let is_last_copy = self.intact().all(|intact| intact == node);
         let is_member = self.members().iter().any(|&it| it.node == node && self.is_running(it));
         let machine = &mut self.machines[node.index()];
@@ -367,12 +395,10 @@ impl Chains {
         // During first boot there is nothing to lose, nor on a blank disk until a client has written.
         let is_empty =
             self.recovery == Recovery::FirstBoot || (machine.may_be_blank && !self.has_had_request);
-        if may_leave || is_empty || self.losses.is_in_doubt() {
+        if may_leave || is_empty || may_abandon {
             machine.sound_boots.clear();
         }
         (machine.ever_harmed, machine.may_be_blank) = (true, true);
-        // It exits at once, even if a planned stop is under way.
-        machine.stop = None;
     }
 
     /// A write that was sent at `called` has been acknowledged. If that was after the current chain

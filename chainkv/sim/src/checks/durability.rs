@@ -4,13 +4,16 @@
 //! write that is not in a node's log must be covered by the checkpoint that real recovery finds on
 //! a copy of its disk. Real recovery also checks a sample of disks in full, and all at the end.
 //!
+//! Once an operator has accepted a loss, the current chain owes the writes of its own lineage and those
+//! that it has inherited. A node may drop any other from its log only if it has set its data aside.
+//!
 //! It does not check nodes outside the chain and damaged ones. What a checkpoint holds is left to
 //! the agreement check.
 
 use super::Chains;
 use super::durable_log::{DurableLogs, Fingerprint};
 use crate::record::{Hint, Record};
-use chainkv_core::{Config, NODES, Recovered};
+use chainkv_core::{Config, LineageId, NODES, Position, Recovered};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId, Rng, Span};
@@ -29,6 +32,19 @@ pub struct Context<'a> {
     pub chains: &'a Chains,
 }
 
+impl Context<'_> {
+    /// Whether the current chain must hold this acknowledged write.
+    fn owes(&self, op: OpId) -> bool {
+        let (details, losses) = (self.record.details(op), &self.chains.losses);
+        let is_inherited = |at| losses.lineages.has(self.chains.lineage(), details.lineage, at);
+        !losses.may_lose(details.called.at) || self.position(op).is_some_and(is_inherited)
+    }
+
+    fn position(&self, op: OpId) -> Option<Position> {
+        self.record.details(op).hint?.position()
+    }
+}
+
 /// When a disk was checked. It is part of the symptom, since it suggests why a write is missing.
 #[derive(Clone, Copy)]
 pub enum Occasion {
@@ -44,6 +60,9 @@ pub struct Durability {
     logs: DurableLogs,
     /// By index: the request there, and one of its acknowledged operations.
     acknowledged: Vec<Option<(Fingerprint, OpId)>>,
+    /// Those that the current chain does not owe, with their indices, and that chain's lineage.
+    given_up: Vec<(u64, (Fingerprint, OpId))>,
+    lineage: LineageId,
     /// The index from which each node has yet to be compared with that.
     unaudited: [u64; NODES],
     /// The last checkpoint that real recovery found on each node.
@@ -59,6 +78,8 @@ impl Durability {
             config,
             logs: DurableLogs::default(),
             acknowledged: Vec::new(),
+            given_up: Vec::new(),
+            lineage: LineageId::default(),
             unaudited: [0; NODES],
             checkpoints: [0; NODES],
             floors: Vec::new(),
@@ -71,7 +92,12 @@ impl Durability {
     }
 
     pub fn acknowledged(&mut self, context: &Context<'_>, op: OpId) -> Result<(), Violation> {
-        let Some((index, request)) = self.find(context, op) else {
+        let found = self.find(context, op);
+        if !context.owes(op) {
+            self.given_up.extend(found.map(|(index, request)| (index, (request, op))));
+            return Ok(());
+        }
+        let Some((index, request)) = found else {
             return self.acknowledged_without_hint(context, op);
         };
         for node in context.chains.intact() {
@@ -194,11 +220,51 @@ impl Durability {
         Ok(())
     }
 
-    pub fn audit_all(
-        &mut self,
+    pub fn chain_started(&mut self, context: &Context<'_>) -> Result<(), Violation> {
+        let before = std::mem::replace(&mut self.lineage, context.chains.lineage());
+        if before != self.lineage && context.chains.losses.any_accepted() {
+            let former =
+                (0..).zip(self.acknowledged.drain(..)).filter_map(|(at, it)| Some((at, it?)));
+            let owed: Vec<_>;
+            (owed, self.given_up) =
+                former.chain(self.given_up.drain(..)).partition(|(_, (_, op))| context.owes(*op));
+            for (index, write) in owed {
+                self.acknowledged.resize(self.acknowledged.len().max(index as usize + 1), None);
+                self.acknowledged[index as usize] = Some(write);
+            }
+            (self.floors, self.unaudited) = Default::default();
+        }
+        self.audit_all(context, Occasion::NewChain)
+    }
+
+    /// The node is giving up a log that ends at `last`, for one that ends at `kept`.
+    pub fn log_replaced(
+        &self,
         context: &Context<'_>,
-        occasion: Occasion,
+        node: NodeId,
+        last: Position,
+        kept: Position,
     ) -> Result<(), Violation> {
+        let lineages = &context.chains.losses.lineages;
+        let holds = |end, op| context.position(op).is_some_and(|it| lineages.leads_to(it, end));
+        let is_elsewhere = context.chains.intact().any(|intact| intact != node);
+        let owed = if is_elsewhere { &[][..] } else { &self.acknowledged };
+        let mut writes = owed.iter().flatten().chain(self.given_up.iter().map(|it| &it.1));
+        let Some(&(_, op)) = writes.find(|&&(_, op)| holds(last, op) && !holds(kept, op)) else {
+            return Ok(());
+        };
+        if context.world.durable_files(node).iter().any(|name| name.starts_with("superseded.")) {
+            return Ok(());
+        }
+        let command = context.record.history.input(op);
+        let summary = format!(
+            "{command} was acknowledged, and no intact replica has it, but {node} drops it and sets nothing aside"
+        );
+        let broken = Violation::new(PROPERTY.0, "what may be the last copy is destroyed", summary);
+        Err(context.record.cite(&[op], Violation { nodes: vec![node], ..broken }))
+    }
+
+    fn audit_all(&mut self, context: &Context<'_>, occasion: Occasion) -> Result<(), Violation> {
         context.chains.intact().try_for_each(|node| self.audit(context, node, occasion))
     }
 
@@ -221,11 +287,6 @@ impl Durability {
             self.sample(context, node)?;
         }
         Ok(())
-    }
-
-    /// An operator has accepted the loss of what was acknowledged so far.
-    pub fn forget_writes(&mut self) {
-        (self.acknowledged, self.floors, self.unaudited) = Default::default();
     }
 
     pub fn damaged(&mut self, node: NodeId) {

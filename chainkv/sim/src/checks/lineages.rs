@@ -64,7 +64,7 @@ impl Lineages {
 
     /// Whether the log that ends at `end` has the entry at `position`. To rank above it is not enough,
     /// since a later chain may have committed that entry in place of this log's START.
-    fn leads_to(&self, position: Position, end: Position) -> bool {
+    pub fn leads_to(&self, position: Position, end: Position) -> bool {
         std::iter::successors(Some(end), |end| self.inherited.get(&end.epoch).copied())
             .take(self.inherited.len() + 1)
             .any(|end| end.epoch == position.epoch && position.index <= end.index)

@@ -64,6 +64,17 @@ impl Losses {
         self.is_in_doubt() || Some(called) <= self.settled_at
     }
 
+    /// Whether the members of this lineage's chain may yet give it up for another. They may not once it
+    /// has served, if it began after the last loss was accepted and no replaced machine has a rival.
+    pub fn may_abandon(&self, lineage: LineageId) -> bool {
+        let has_prevailed = |fork: &Fork| {
+            Some(fork.at) > self.accepted_at
+                && !fork.has_rival
+                && self.acknowledged_in.contains_key(&lineage)
+        };
+        self.is_in_doubt() && !self.lineages.forks.get(&lineage).is_some_and(has_prevailed)
+    }
+
     pub fn accept(&mut self, now: Span) {
         (self.accepted_at, self.acknowledged) = (Some(now), Position::default());
     }

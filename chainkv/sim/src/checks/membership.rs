@@ -78,6 +78,15 @@ pub fn check_damage_is_real(chains: &Chains, node: NodeId) -> Result<(), Violati
     Err(violation(node, "intact disk declared damaged", summary))
 }
 
+/// Others may have damage in other places, so a running node keeps its data while a chain needs it.
+pub fn check_can_be_spared(chains: &Chains, node: NodeId) -> Result<(), Violation> {
+    if chains.non_members().any(|it| it == node) {
+        return Ok(());
+    }
+    let summary = format!("{node} gave up its damaged data while it ran; {}", chains.describe());
+    Err(violation(node, "a member gives up its data", summary))
+}
+
 pub fn check_is_outdated(chains: &Chains, node: NodeId) -> Result<(), Violation> {
     if chains.intact().all(|intact| intact != node) {
         return Ok(());

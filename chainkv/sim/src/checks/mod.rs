@@ -286,12 +286,12 @@ impl Checks {
             let position = record.details(op).hint.and_then(Hint::position).unwrap_or_default();
             let lineage = self.chains.lineage_of(position.epoch);
             self.chains.losses.acknowledged_in(lineage, position);
+            self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             if self.chains.losses.may_lose(record.details(op).called.at) {
                 self.availability.note_progress(world.now());
                 return Ok(());
             }
             self.chains.losses.acknowledged(position);
-            self.durability.acknowledged(&Context { world, record, chains: &self.chains }, op)?;
             self.has_served = true;
             self.availability.acknowledged(view!(self, world, record), op);
             self.defer(world, self.files.check_window(view!(self, world, record)));
@@ -357,7 +357,8 @@ impl Checks {
                 // Its files will be set aside, and their names used again.
                 self.rebuilds.forget(node);
                 self.durability.damaged(node);
-                membership::check_damage_is_real(&self.chains, node)
+                membership::check_damage_is_real(&self.chains, node)?;
+                membership::check_can_be_spared(&self.chains, node)
             }
             CheckEvent::Superseded => {
                 self.rebuilds.forget(node);
@@ -376,7 +377,7 @@ impl Checks {
                 Ok(())
             }
             CheckEvent::ChainStarted(ref chain) => {
-                self.durability.audit_all(context, Occasion::NewChain)?;
+                self.durability.chain_started(context)?;
                 if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
                     let is_unlucky = self.unlucky_disks.explain_change(world.now());
                     let view = view!(self, world, record);
@@ -396,6 +397,9 @@ impl Checks {
                     return Ok(());
                 }
                 self.log_size.checkpointed(view!(self, world, record), node, index)
+            }
+            CheckEvent::LogReplaced { last, kept } => {
+                self.durability.log_replaced(context, node, last, kept)
             }
             CheckEvent::LogTrimmed => {
                 self.log_size.trimmed(node);
@@ -429,14 +433,8 @@ impl Checks {
     ) -> Result<(), Violation> {
         let losses = &self.chains.losses;
         match *event {
-            CheckEvent::Applied { lineage, .. }
-                if losses.is_in_doubt()
-                    || (losses.any_accepted() && lineage != self.chains.lineage()) =>
-            {
-                Ok(())
-            }
-            CheckEvent::Applied { request, index, reply_hash, .. } => {
-                self.agreement.applied(world, node, request, index, reply_hash)
+            CheckEvent::Applied { request, index, reply_hash, lineage, .. } => {
+                self.agreement.applied(world, node, request, (lineage, index), reply_hash)
             }
             CheckEvent::ReadArrived(read) => {
                 self.leases.read_arrived(world, node, read);

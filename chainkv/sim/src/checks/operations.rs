@@ -1,6 +1,6 @@
 //! How the checks follow what operators do: recoveries that may lose writes, and replaced machines.
 
-use super::{Agreement, Checks, Watched, excuses, losses};
+use super::{Checks, Watched, excuses, losses};
 use crate::runbook::tools::{ANSWER_WAIT_MAX, ToolEvent};
 use chainkv_admin::Status;
 use chainkv_core::{CheckEvent, LineageId, Message, NODES};
@@ -51,8 +51,7 @@ impl Checks {
 
     fn accept_loss(&mut self, now: Span) {
         self.chains.losses.accept(now);
-        self.durability.forget_writes();
-        self.agreement = Agreement::default();
+        self.agreement.allow_branches(self.chains.lineage());
         self.excuse_delays(now);
     }
 

@@ -17,23 +17,27 @@ impl Waits {
         self.0[node.index()] = status;
     }
 
+    fn nodes(&self) -> impl Iterator<Item = (NodeId, &Status)> {
+        (0..).map(NodeId).zip(&self.0).filter_map(|(node, it)| Some((node, it.as_ref()?)))
+    }
+
+    pub fn has_two_lineages(&self) -> bool {
+        self.nodes().zip(self.nodes().skip(1)).any(|(a, b)| a.1.lineage.id != b.1.lineage.id)
+    }
+
     pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
         let disks: Vec<_> = self.0.iter().flatten().collect();
         // A `recover --keep` or a restore that did not finish must be run again.
         let is_marked = chains.losses.has_recover_run() && disks.iter().any(|it| it.restored);
         let is_uncounted = |&(node, disk): &(NodeId, &Status)| {
-            // A spare is itself replaced if the old machine was named again, until it rejoins.
-            let is_replaced =
-                disk.joined.last().is_some_and(|it| chains.was_named_elsewhere(node, it));
-            is_replaced
+            let has_moved = disk.joined.last().is_some_and(|(_, place)| place != disk.place);
+            is_replaced(node, disk, chains)
+                || (has_moved && chains.may_be_blank(node))
                 || ((disk.blank || disk.restored) && (is_marked || chains.may_be_blank(node)))
         };
-        let nodes =
-            (0..).map(NodeId).zip(&self.0).filter_map(|(node, it)| Some((node, it.as_ref()?)));
-        let lacks_disks = nodes.filter(is_uncounted).count() > NODES / 2;
+        let lacks_disks = self.nodes().filter(is_uncounted).count() > NODES / 2;
         match wait {
-            // A replaced machine that is named in a chain takes the vote from its spare.
-            Wait::ReplacedProcess => chains.has_had_two_processes(),
+            Wait::ReplacedProcess => self.nodes().any(|(node, it)| is_replaced(node, it, chains)),
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
             Wait::Split => {
@@ -48,6 +52,11 @@ impl Waits {
             Wait::AbsentNodes | Wait::FullDisk | Wait::OnlyCopies => false,
         }
     }
+}
+
+/// A spare is itself replaced if the old machine was named again, until it rejoins.
+fn is_replaced(node: NodeId, disk: &Status, chains: &Chains) -> bool {
+    disk.joined.last().is_some_and(|it| chains.was_named_elsewhere(node, it))
 }
 
 fn is_undecidable(disks: &[&Status]) -> bool {

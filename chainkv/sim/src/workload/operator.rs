@@ -91,7 +91,9 @@ impl Operator {
 
     /// Whether it needs to know each node's lineage, and how far its log goes.
     pub fn reads_heartbeats(&self, chains: &Chains, now: Span) -> bool {
-        now >= self.calm_at && !self.saw_whole_chain && chains.may_be_split()
+        now >= self.calm_at
+            && !self.saw_whole_chain
+            && (chains.may_be_split() || chains.has_had_two_processes())
     }
 
     /// What the nodes last said that they wait for.
@@ -200,13 +202,6 @@ impl Operator {
             self.reported = (wait, now);
         }
         let wait = wait.filter(|&wait| self.waits.is_documented(wait, chains));
-        let node = &self.nodes[at];
-        if wait == Some(Wait::ReplacedProcess)
-            && node.field("wait_nodes:").is_some_and(|it| it.contains(&at.to_string()))
-            && let Some(conn) = node.conn
-        {
-            say(clients, conn, "CHAINKV RESTART");
-        }
         if wait == Some(Wait::Split) && self.kept.is_none() && now >= self.reported.1 + PATIENCE {
             self.choose_history(clients, chains);
         }
@@ -215,7 +210,9 @@ impl Operator {
         };
         let keep = self.nodes.iter().position(is_kept).map(|at| NodeId(at as u8));
         // A `recover --keep` that was cut short leaves blank disks, and is run again.
-        if wait == Some(Wait::BlankDisks) || (keep.is_some() && self.reported.0.is_some()) {
+        if matches!(wait, Some(Wait::BlankDisks | Wait::ReplacedProcess))
+            || (keep.is_some() && self.reported.0.is_some())
+        {
             self.remedy = chains.has_survivor().then_some(Remedy { keep });
         }
     }

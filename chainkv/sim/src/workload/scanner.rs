@@ -130,6 +130,7 @@ impl Scanner {
             called: EventTime::of(clients),
             ended: None,
             hint: None,
+            lineage: Default::default(),
         };
         let op = record.call(self.conn, Command::Exists(Keys::from_iter([*key])), details);
         (self.page, self.asked_at) = (Some((op, key.to_string())), Some(clients.now()));

@@ -94,8 +94,16 @@ fn two_processes_of_one_node_never_make_two_histories() {
                 counter.load(&mut lab, machine, some_time(&mut random));
             }
         }
-        lab.split(&[&ALL]);
-        lab.start(&ALL);
+        // As `status` advises, the operator looks for the machines that served last.
+        for [three, four] in [[3, 4], [spares[0], 4], [3, spares[1]], spares] {
+            let present = [0, 1, 2, three, four];
+            lab.split(&[&present]);
+            lab.start(&present);
+            lab.wait(Span::secs(3));
+            if present.iter().all(|&it| lab.field(it, "wait") != "replaced_process") {
+                break;
+            }
+        }
         counter.finish(&mut lab, 0);
         assert!(lab.exits().is_empty());
     }

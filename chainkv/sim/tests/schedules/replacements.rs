@@ -74,6 +74,15 @@ fn being_named_in_a_chain_that_never_starts_gives_no_vote_back() {
 
 #[test]
 fn a_replaced_process_does_not_make_up_all_five() {
+    the_old_machine_returns_beside_two_old_disks(|lab| lab.resume(&[OLD]));
+}
+
+#[test]
+fn a_replaced_machine_that_boots_again_does_not_make_up_all_five() {
+    the_old_machine_returns_beside_two_old_disks(|lab| lab.start(&[2, 3, OLD]));
+}
+
+fn the_old_machine_returns_beside_two_old_disks(bring_back: fn(&mut Lab)) {
     let mut lab = with_node_4_replaced();
     let disks = [0, 1].map(|machine| lab.disk(machine));
     lab.split(&[&[0, 1, NEW], &[2, 3]]);
@@ -84,7 +93,7 @@ fn a_replaced_process_does_not_make_up_all_five() {
     [0, 1].into_iter().for_each(|machine| lab.put_disk(machine, &disks[machine]));
     lab.start(&[0, 1]);
     lab.split(&[&[0, 1, 2, 3, OLD]]);
-    lab.resume(&[OLD]);
+    bring_back(&mut lab);
     assert_eq!(lab.persist(2, "GET key"), None);
     lab.split(&[&[0, 1, 2, 3, NEW]]);
     assert_eq!(lab.get(2, "key"), "acknowledged");

@@ -237,7 +237,7 @@ fn disks_that_hold_only_copies_are_named() {
 }
 
 #[test]
-fn a_replaced_process_that_is_needed_is_named_and_a_restart_ends_the_wait() {
+fn a_replaced_process_that_is_needed_is_named_and_an_order_ends_the_wait() {
     let mut lab = Lab::founded(1);
     lab.pause(&[4]);
     let spare = lab.add_machine(4);
@@ -250,7 +250,8 @@ fn a_replaced_process_that_is_needed_is_named_and_a_restart_ends_the_wait() {
     lab.resume(&[4]);
     assert_waits(&mut lab, &[0], "replaced_process n4");
     lab.start(&[4]);
-    lab.await_chain(&ALL);
+    assert_waits(&mut lab, &[0], "replaced_process n4");
+    lab.recover(&ALL);
 }
 
 /// A lineage remembers eight ancestors.

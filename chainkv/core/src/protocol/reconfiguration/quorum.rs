@@ -19,13 +19,20 @@ pub(super) fn is_quorum<'a>(
     voters >= MAJORITY || (present == NODES && used >= MAJORITY)
 }
 
-/// Such a process has forgotten nothing, but chains may have counted on its replacement.
+/// Such a process, or machine, has forgotten nothing, but chains may have counted on its replacement.
+/// That may be the only intact replica, so the node is as good as absent.
 pub(in crate::protocol) fn is_replaced(
     (node, status): (NodeId, &Status),
     processes: &Processes,
 ) -> bool {
     let process = Member { node, boot: status.boot };
-    status.voted_in.is_some_and(|epoch| processes.is_replaced(process, epoch))
+    let is_old_machine = |(epoch, place)| {
+        place == status.place && processes.places.has_other_after(node, epoch, place)
+    };
+    match status.voted_in {
+        Some(epoch) => processes.is_replaced(process, epoch),
+        None => !status.restored && status.joined.last().is_some_and(is_old_machine),
+    }
 }
 
 /// The nodes whose disks answer for all that those nodes have done; see `roster.rs`.

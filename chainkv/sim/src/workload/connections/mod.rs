@@ -234,7 +234,16 @@ impl Connections {
         record.call(
             conn,
             command,
-            Details { client, node, mode, is_transaction, called, ended: None, hint: None },
+            Details {
+                client,
+                node,
+                mode,
+                is_transaction,
+                called,
+                ended: None,
+                hint: None,
+                lineage: Default::default(),
+            },
         )
     }
 
