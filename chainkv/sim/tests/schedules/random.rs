@@ -94,15 +94,14 @@ fn two_processes_of_one_node_never_make_two_histories() {
                 counter.load(&mut lab, machine, some_time(&mut random));
             }
         }
-        // As `status` advises, the operator looks for the machines that served last.
-        for [three, four] in [[3, 4], [spares[0], 4], [3, spares[1]], spares] {
-            let present = [0, 1, 2, three, four];
-            lab.split(&[&present]);
-            lab.start(&present);
-            lab.wait(Span::secs(3));
-            if present.iter().all(|&it| lab.field(it, "wait") != "replaced_process") {
-                break;
-            }
+        lab.split(&[&ALL]);
+        lab.start(&ALL);
+        lab.wait(Span::secs(20));
+        // No node can know that two disks were not rolled back, which would leave a spare the only replica.
+        if lab.field(0, "wait") == "replaced_process" {
+            assert!(["n3", "n4", "n3,n4"].contains(&&*lab.field(0, "wait_nodes")));
+            lab.recover(&ALL);
+            assert!(lab.get(0, "count").parse::<u64>().unwrap() >= counter.latest().1);
         }
         counter.finish(&mut lab, 0);
         assert!(lab.exits().is_empty());

@@ -74,6 +74,7 @@ impl Protocol {
             return;
         }
         self.processes.merge(processes);
+        self.reconfiguration.has_confirmed_fork = forks;
         quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
         if forks {
             // This process may never hear whether the new lineage began. With its vote, the absent
@@ -81,7 +82,6 @@ impl Protocol {
             self.voted_in = None;
         }
         self.store.log.note_places(self.processes.places);
-        self.reconfiguration.has_confirmed_fork = forks;
         if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
             self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });

@@ -26,14 +26,14 @@ use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 pub(super) struct Reconfiguration {
     /// The reply that it has yet to send to the proposer of the epoch that it has promised.
     pending_reply: Option<PendingReply>,
-    /// Whether only an order made a quorum of those that the last CONFIRM named.
-    has_confirmed_fork: bool,
     proposal: Option<Proposal>,
     /// Whether the proposer's timer is running down a backoff.
     backing_off: bool,
     /// Until when it leaves proposing to others, having kept them waiting.
     rests_until: Option<Instant>,
     force: Option<Force>,
+    /// Whether only an order made a quorum of those that the last CONFIRM named.
+    has_confirmed_fork: bool,
 }
 
 impl Reconfiguration {
