@@ -475,7 +475,10 @@ impl Health {
     }
 
     fn is_congested(&self, chain: &Chain, now: Instant) -> bool {
-        let mut congested = self.peers.heard(now).filter(|(_, peer)| peer.congested);
+        // One that damage keeps from joining will never get through its backlog.
+        let is_busy =
+            |peer: &crate::Status| peer.congested && (peer.healthy || !peer.cannot_copy());
+        let mut congested = self.peers.heard(now).filter(|(_, peer)| is_busy(peer));
         self.sample.is_congested || congested.any(|(node, _)| chain.nodes().any(|it| it == node))
     }
 
