@@ -12,7 +12,7 @@ The node's log ranked below the dead end, so it followed the new lineage with it
 ## Fix
 A node whose committed entries go as far as the recovered log, which is not its own, does not follow in place. It keeps its files as `superseded.*`, as the manual says, and rejoins.
 
-## What stays open
+## What stayed open, until [KS-11](KS-11-copier-of-dropped-writes-stays-out.md)
 If the dead end is longer than what the node has committed, the node cannot tell itself from one that is merely behind. It follows, and stays out until it takes a snapshot or is wiped.
 No backup can copy it, since every read of the new lineage has a higher index. That needs a write after the dead START, which only a gateway with an old route sends.
 

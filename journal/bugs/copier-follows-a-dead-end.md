@@ -21,7 +21,7 @@ The check follows each epoch's START back to the log before it, so it knows what
 
 Not built: a copier that commits nothing until it holds the committing START. No message says which that is, and it could apply nothing meanwhile.
 
-## What stays open
+## What stayed open, until [KS-11](KS-11-copier-of-dropped-writes-stays-out.md)
 `Protocol::fits` also compares by rank. If an operator recovers from the dead end while such a copier is away, the copier follows with entries that the recovery dropped.
 Its log never equals a chain's, so it cannot become a member or answer from them, but it stays out. By reading, it takes a snapshot once the others have trimmed their logs,
 and a `recover` that names both it and the dead end cannot finish. That was taken for harmless, but [a backup could copy such a node](backup-copies-a-dropped-history.md).

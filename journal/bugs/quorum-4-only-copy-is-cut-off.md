@@ -16,10 +16,15 @@ What failed: doubting every log that ends before the fork's epoch made nodes exi
 Having the head wait for its START to commit would make the doubt exact, but changes every chain's start, and a fault test could no longer build its dead end.
 
 Rejected by argument: refusing to follow in place. Three disks that were merely rolled back would become blank, and leave no quorum.
-For that reason a snapshot still replaces such a log while no chain serves. A node that returns before the recovery also still cuts its log, as in any chain change.
+
+That first fix left two cases: a snapshot while no chain serves, and a node that returns before the recovery. [One rule](../../docs/chainkv/protocol.md#last-copies-protocollast_copiesrs) now covers all, and blank disks too.
+A node waits for proof that its entries never committed. If a chain change needs it first, it duplicates its files and runs on, so it keeps its boot ID and a disk that is not blank.
+
+Not chosen: saving only the cut entries, which no scratch cluster can read and which does not help a snapshot; and hard links, which `Disk` lacks.
 
 ## Cost
 A node that missed a recovery and a chain change since the survivor's last checkpoint, and needs a snapshot, may exit once and keep `superseded.*` files that may hold nothing new.
+A duplicate takes as much room as the data, and the chain change waits while it is written: hours for terabytes (not measured). Only a recovery leads to one, and only from a log with a START since its last known commit.
 
 ## Test
-The two tests `a_write_that_a_recovery_lacked_is_set_aside_*`, in `chainkv/sim/tests/schedules/dead_ends.rs`.
+The last seven in `chainkv/sim/tests/schedules/dead_ends.rs`, and the zoo's `last-copy-is-cut-off`.
