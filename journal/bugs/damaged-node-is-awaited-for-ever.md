@@ -11,9 +11,10 @@ With fewer, it was picked as a member or proposed itself, and never got the log.
 
 ## Fix
 A node that is both damaged and congested still counts for the quorum. It is a member only if the chain would otherwise be too short, and proposes only if it has the best log. Outside a chain, its backlog excuses no stall.
+A member that was to copy from a damaged head also asked only that, and never got its snapshot. It now asks a sound node that is ahead of it, if there is one.
 
 ## Cost
 A damaged node that is only busy may be left out of a chain sooner than its turn.
 
 ## Test
-The three plans `damaged-node-*` in `chainkv/sim/regressions`.
+The four plans `damaged-node-*` in `chainkv/sim/regressions`.

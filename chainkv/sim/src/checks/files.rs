@@ -8,8 +8,8 @@ use super::View;
 use super::excuses::has_fired;
 use crate::model::{Command, Condition};
 use chainkv_core::{Entry, NODES, Recovered, Settings, segment_number};
-use reprise::plan::Violation;
-use reprise::{NodeId, Span};
+use reprise::plan::{Action, Violation};
+use reprise::{FiredFault, NodeId, Span};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -152,9 +152,15 @@ impl Files {
         let trimmed_at = self.processes[node.index()].trimmed_at;
         let kept: u64 = view.logs.files(node).map(|file| file.end).sum();
         let limit = self.settings.log_retain_bytes;
+        // A node that sees its disk fill gives the log's room to the data.
+        let has_filled = |it: &FiredFault<'_>| {
+            matches!(it.action, Action::DiskFull | Action::DiskNearlyFull { .. })
+                && it.nodes.contains(&node)
+        };
         if trimmed_at.is_none_or(|then| then >= view.logs.last_index(node))
             || kept >= limit
             || has_fired(view.world, "log.retain_nothing", Span::ZERO)
+            || view.world.fired_faults().iter().any(has_filled)
         {
             return Ok(());
         }

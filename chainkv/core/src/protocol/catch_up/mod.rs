@@ -286,6 +286,16 @@ impl CatchUp {
             let is_sound = (!peer.damaged, peer.slow.is_none());
             (is_sound, Some(node) == present, peer.last_position)
         });
+        // A damaged node may never get its snapshot across.
+        let is_damaged = |node| health.peers.latest(node).is_some_and(|(it, _)| it.damaged);
+        let need = match (need, best) {
+            (Need::Awaited(Some(source)), Some((other, it)))
+                if is_damaged(source) && !it.damaged =>
+            {
+                Need::Awaited(Some(other))
+            }
+            _ => need,
+        };
         match need {
             Need::Best => lender.or(best.map(|(node, _)| node)),
             // A snapshot holds only what is committed, so anybody's leads towards the awaited log.
