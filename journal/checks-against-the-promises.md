@@ -47,4 +47,4 @@ The wider one reached a documented wait that `liveness` did not know: a moved di
 | KS-82 | Not reproduced in 13,788 short runs with its settings. In [one](real-bugs/slow-reads-keep-a-node-out.plan.json), a node calls its disk slow and stays out, though every disk takes 100 ms for a read. That is open. |
 | KS-83 | Its symptom is that of [a bug that is now fixed](bugs/damaged-node-is-awaited-for-ever.md), and of an earlier error of the check. Whether it was either is not known. |
 
-Guided hunts with the restored checks and a wider budget made 181,000 short runs in 1.7 core-hours, 52,000 of them with operators' steps favoured. None broke a property of safety.
+Guided hunts with the restored checks and a wider budget made 167,000 short runs in 1.55 core-hours, 52,000 of them with operators' steps favoured. None broke a property of safety.

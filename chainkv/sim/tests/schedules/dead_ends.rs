@@ -229,7 +229,7 @@ fn before_a_recovery() -> (Lab, [usize; 3]) {
 }
 
 fn sets_aside(lab: &Lab, machine: usize) -> usize {
-    let names = lab.disk(machine).files().into_iter().map(|(name, _)| name);
+    let names = lab.disk(machine).files().into_keys();
     let number =
         |name: String| Some(name.strip_prefix("superseded.")?.split_once('.')?.0.to_owned());
     BTreeSet::from_iter(names.filter_map(number)).len()
