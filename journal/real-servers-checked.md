@@ -96,5 +96,5 @@ So the default stays, and `names_keep_order = 1` gives the kinder disk. With it,
 **A full heap blames no program.** An executable's own memory is counted apart, against its machine's 8 GiB. The build's heap of 1 GiB holds only what the simulator keeps, such as files.
 So the driver now calls a run of executables that fills it `unsupported`, and the trial run gives the same advice. The driver decides this, since the allocator could only learn that it runs
 executables when the first one starts. Tracing uses that heap too, so the two runs of a seed may stop at different events. As for `memory`, that is no mismatch.
-It was tested with a C program that writes 1,100 MiB. RabbitMQ's plan (`real-servers/rabbitmq-memory.plan.json`) was not run again, and what fills the heap there is still unknown.
+It was tested with a C program that writes 1,100 MiB. RabbitMQ's plan (`real-servers/rabbitmq-memory.plan.json`) was [traced later](bugs/kt-45-what-fills-the-heap.md).
 The cost: a program that writes files without end is now `unsupported` too, and no longer a finding.

@@ -75,8 +75,10 @@ pub struct Trial {
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
-    /// The templates with no last command of which that is true.
+    /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
+    /// The families of the keys that they wrote.
+    pub key_families: BTreeSet<String>,
     /// Whether a call or an assertion showed that the system serves.
     pub showed_work: bool,
     /// When a call first succeeded.
@@ -115,6 +117,12 @@ pub struct Machine {
     pub files: BTreeMap<String, Option<BlobId>>,
     /// Those of the files in which each run fills in the settings.
     pub text_files: BTreeSet<String>,
+    /// Directories that keep their files over a restart, even within one of `tmpfs`.
+    pub volumes: Vec<String>,
+    /// Directories that lose theirs.
+    pub tmpfs: Vec<String>,
+    /// The signal that asks its program to stop.
+    pub stop_signal: i32,
     /// Whether an exit with an error, or an uncaught exception, is no finding by itself.
     pub may_fail: bool,
     /// Faults wait until it has printed this.

@@ -128,6 +128,21 @@ fn a_command_that_only_an_operator_runs_finds_its_files_too() {
 }
 
 #[test]
+fn hard_links_in_a_root_are_one_file() {
+    let workdir = with_base();
+    shell(
+        &workdir,
+        "echo old >base/one; ln base/one base/etc/two; cp -p base/one base/copy; tar -cf layer -C base .",
+    );
+    make_images(&workdir, &["layer"], json!({}));
+    let script =
+        "echo new >/one; read a </etc/two; read b </copy; test $a$b = newold && exec store .";
+    for source in ["root = 'base'", "image = 'oci.tar'"] {
+        build(&workdir, &format!("[[node]]\n{source}\nprogram = 'sh'\nargs = ['-c', '{script}']"));
+    }
+}
+
+#[test]
 fn a_folder_is_a_root_in_which_a_server_keeps_only_what_it_syncs() {
     let workdir = with_base();
     let node = "[[node]]\nroot = 'base'\nprogram = 'sh'\nargs = ['-c', 'cd /var/lib/store && exec store .']\n";
@@ -206,4 +221,77 @@ fn a_bad_root_or_image_is_refused_with_the_place_and_the_remedy() {
     ] {
         assert_refused(&workdir, description, naming);
     }
+}
+
+#[test]
+fn library_path_comes_first_however_and_whenever_a_library_is_loaded() {
+    for (name, when, status) in [
+        ("libz.so.1", "1", 1),
+        ("libz.so.1", "mkdir(\"started\", 0700)", 1),
+        ("libown.so", "mkdir(\"started\", 0700)", 1),
+        ("libz.so.1", "0", 0),
+    ] {
+        let workdir = Workdir::new();
+        shell(&workdir, "mkdir lib");
+        let library = ["-w", "-shared", "-fPIC", "-o", &format!("lib/{name}")];
+        crate::compile_source(&workdir, "void zlibVersion(void) { abort(); }", &library);
+        let source = format!(
+            "#include <dlfcn.h>
+            int main(void) {{
+                void *library = {when} ? dlopen(\"{name}\", RTLD_NOW) : 0;
+                if (library) ((void (*)(void))dlsym(library, \"zlibVersion\"))();
+                pause();
+            }}"
+        );
+        crate::compile_source(&workdir, &source, &["-w", "-o", "server"]);
+        let node = "library_path = ['lib']\n[[node]]\nprogram = './server'";
+        let crashes = "only_faults = ['crash']\nfaults.crash.every = '1s'";
+        workdir.write("reprise.toml", &format!("{node}{SHORT}{crashes}"));
+        run(&workdir, status, "replay 1");
+    }
+}
+
+#[test]
+fn a_layer_may_have_sparse_files_in_any_format() {
+    let workdir = with_base();
+    let formats = ["0.0", "0.1", "1.0"];
+    shell(
+        &workdir,
+        "cp /usr/bin/cmp base/bin; mkdir -p top/srv
+        for at in 0 70000 900000; do echo $at | dd of=base/whole bs=1 seek=$at; done
+        truncate -s 2M base/whole; tar -cf base.tar -C base .",
+    );
+    for it in formats {
+        let pack =
+            format!("tar --sparse --format=pax --sparse-version={it} -cf {it}.tar -C top srv/{it}");
+        shell(&workdir, &format!("cp --sparse=always base/whole top/srv/{it}; {pack}"));
+    }
+    let command = formats.map(|it| format!("cmp /whole /srv/{it} && ")).concat() + "exec store .";
+    make_images(
+        &workdir,
+        &["base.tar", "0.0.tar", "0.1.tar", "1.0.tar"],
+        json!({ "Cmd": ["sh", "-c", command] }),
+    );
+    build(&workdir, "[[node]]\nimage = 'oci.tar'");
+}
+
+#[test]
+fn a_node_is_stopped_with_the_signal_that_its_image_or_its_table_names() {
+    let workdir = with_base();
+    let source = "void abort(void); int main(int count, char **words) { signal(atoi(words[1]), abort); pause(); }";
+    crate::compile_source(&workdir, source, &["-w", "-o", "base/aborts-on"]);
+    shell(&workdir, "tar -cf base.tar -C base .");
+    make_images(
+        &workdir,
+        &["base.tar"],
+        json!({ "Entrypoint": ["/aborts-on"], "StopSignal": "SIGINT" }),
+    );
+    let stops = "only_faults = ['terminate']\nfaults.terminate.every = '1s'";
+    for (keys, status) in
+        [("args = ['15']", 0), ("args = ['2']", 1), ("args = ['3']\nstop_signal = 'quit'", 1)]
+    {
+        workdir.write("reprise.toml", &format!("[[node]]\nimage = 'oci'\n{keys}{SHORT}{stops}"));
+        run(&workdir, status, "replay 1");
+    }
+    assert_refused(&workdir, "image = 'oci'\nstop_signal = 'SIGEND'", "`SIGEND` is no signal");
 }

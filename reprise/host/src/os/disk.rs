@@ -164,6 +164,19 @@ impl File for RealFile {
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
+        let old_size = self.size()?;
+        if size > old_size {
+            match rustix::fs::fallocate(
+                &self.file,
+                rustix::fs::FallocateFlags::KEEP_SIZE,
+                old_size,
+                size - old_size,
+            ) {
+                // Such a file system cannot promise room in any way.
+                Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
+                Err(error) => return Err(disk_error(error)),
+            }
+        }
         self.file.set_len(size).map_err(disk_error)
     }
 
@@ -185,6 +198,14 @@ impl File for RealFile {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn resizing_a_file_takes_room_for_it() {
+        use std::os::unix::fs::MetadataExt;
+        let folder = tempfile::tempdir().unwrap();
+        Directory::lock(folder.path()).unwrap().create("log").unwrap().resize(1 << 20).unwrap();
+        assert!(folder.path().join("log").metadata().unwrap().blocks() * 512 >= 1 << 20);
+    }
 
     #[test]
     fn a_directory_that_was_moved_away_leaves_its_replacement_alone() {

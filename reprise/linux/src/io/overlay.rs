@@ -5,10 +5,14 @@
 //! stands for the root's entry. That inode gets contents of its own when a file is opened for
 //! writing, or when a directory is to lose one of the root's names. So every change is an ordinary
 //! change to the disk, and a power loss undoes it as it would any other.
+//!
+//! All the names of a file are adopted at once, while they are still where the root has them.
 
-use super::Kind;
 use super::files::OpenFile;
 use super::paths::errno;
+use super::stat::number_in_root;
+use super::synthetic::ReadOnlyFile;
+use super::{Kind, ObjectId};
 use crate::errno::{EEXIST, EROFS, Result};
 use crate::kernel::Kernel;
 use crate::root::{Entry, EntryId};
@@ -31,7 +35,8 @@ impl Place {
     }
 }
 
-fn split(path: &str) -> (&str, &str) {
+/// A path's directory, and its last name.
+pub(super) fn split(path: &str) -> (&str, &str) {
     path.rsplit_once('/').unwrap_or_default()
 }
 
@@ -82,6 +87,29 @@ impl Kernel {
                 let (mode, modified) = (Some(mode), Some(modified));
                 let attributes = Attributes { mode, modified, origin, has_own_contents: false };
                 self.io.tree.install(&place.path, place.is_directory() == Some(true), attributes);
+                if self.image.roots.links(id) > 1 {
+                    self.adopt_other_names(id, &place.path);
+                }
+            }
+        }
+    }
+
+    fn adopt_linked_files_below(&self, path: &str) {
+        let roots = &self.image.roots;
+        let directory =
+            path.split('/').skip(1).try_fold(self.root, |at, name| roots.child(at, name));
+        for (rest, _) in directory.map(|it| roots.linked_files(it)).unwrap_or_default() {
+            self.adopt(&format!("{path}{rest}"));
+        }
+    }
+
+    fn adopt_other_names(&self, file: EntryId, adopted: &str) {
+        let is_free = |it: Place| it.disk.is_none() && it.beneath.is_some_and(|(id, _)| id == file);
+        let all = self.io.linked_files.get_or_init(|| self.image.roots.linked_files(self.root));
+        for (path, id) in all {
+            if *id == file && is_free(self.place(path)) {
+                self.adopt(split(path).0);
+                self.io.tree.install_link(adopted, path);
             }
         }
     }
@@ -106,14 +134,29 @@ impl Kernel {
         Ok(())
     }
 
-    /// Those who have a file open already must see what is written to it.
+    fn readers_of(&self, entry: EntryId) -> Vec<ObjectId> {
+        self.io
+            .objects
+            .find_all(|it| matches!(&it.kind, Kind::ReadOnly(it) if it.entry == Some(entry)))
+    }
+
+    /// Those who have a file open or mapped already must see what is written to it.
     fn move_readers(&mut self, entry: EntryId, inode: u64, path: &str) -> Result<()> {
-        let reads_it = |kind: &Kind| matches!(kind, Kind::ReadOnly(it) if it.entry == Some(entry));
-        for reader in self.io.objects.find_all(|it| reads_it(&it.kind)) {
-            let handle = self.io.tree.open(path).map_err(errno)?;
-            let offset = self.offset_of(reader).map_or(0, |it| *it);
-            let (path, failures) = (path.into(), self.sync_failures(inode));
-            *self.io.kind(reader) = Kind::File(OpenFile { handle, inode, offset, path, failures });
+        let readers = self.readers_of(entry);
+        if readers.is_empty() && self.mapped_files(number_in_root(entry)).next().is_none() {
+            return Ok(());
+        }
+        let handle = self.io.tree.open(path).map_err(errno)?;
+        for file in self.mapped_files(number_in_root(entry)) {
+            (file.handle, file.inode) = (handle.clone(), inode);
+        }
+        for reader in readers {
+            let (handle, failures) = (handle.clone(), self.sync_failures(inode));
+            let kind = self.io.kind(reader);
+            if let Kind::ReadOnly(ReadOnlyFile { path, offset, .. }) = kind {
+                let (offset, path) = (*offset, std::mem::take(path));
+                *kind = Kind::File(OpenFile { handle, inode, offset, path, failures });
+            }
         }
         Ok(())
     }
@@ -122,6 +165,13 @@ impl Kernel {
     pub(super) fn prepare_to_add(&self, path: &str) -> Result<()> {
         if self.synthetic(path).is_some() {
             return Err(EEXIST);
+        }
+        // A read-only mount keeps its modes, so those do not refuse the call.
+        let is_mount = |(_, it): (_, Entry)| it.is_read_only && it.mode & 0o200 != 0;
+        if self.place(split(path).0).beneath.is_some_and(is_mount)
+            && self.io.tree.peek(path).is_none()
+        {
+            return Err(EROFS);
         }
         self.adopt(split(path).0);
         self.check_naming_if(path, false)
@@ -133,6 +183,7 @@ impl Kernel {
         if self.place(path).beneath.is_some_and(|(_, it)| it.is_read_only) {
             return Err(EROFS);
         }
+        self.adopt_linked_files_below(path);
         self.adopt(directory);
         match self.place(directory).beneath.and_then(|(id, _)| self.image.roots.child(id, name)) {
             Some(_) => self.take_contents(directory),
@@ -143,10 +194,12 @@ impl Kernel {
     /// The same, if a directory must be empty for that.
     pub(super) fn prepare_to_remove(&mut self, path: &str) -> Result<()> {
         self.prepare_to_move(path)?;
-        if self.place(path).is_directory() == Some(true) {
-            self.take_contents(path)
-        } else {
-            Ok(())
+        match self.place(path).beneath {
+            // An open file of the root is known by its path.
+            Some((id, entry)) if entry.is_directory() || !self.readers_of(id).is_empty() => {
+                self.take_contents(path)
+            }
+            _ => Ok(()),
         }
     }
 }

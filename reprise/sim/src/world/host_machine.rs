@@ -2,7 +2,9 @@
 
 use super::Context;
 use crate::digest::hash_bytes;
-use reprise_host::{FileTree, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span};
+use reprise_host::{
+    FileTree, Keepalive, Machine, NodeId, Party, SocketError, SocketId, SocketState, Span,
+};
 use std::any::Any;
 use std::sync::Arc;
 
@@ -98,6 +100,10 @@ impl Machine for Context<'_, '_> {
         self.world.listen(self.node, port)
     }
 
+    fn set_private(&mut self, listener: SocketId, is_private: bool) {
+        self.world.set_private(listener, is_private);
+    }
+
     fn accept(&mut self, listener: SocketId) -> Result<SocketId, SocketError> {
         if !self.step() {
             return Err(SocketError::WouldBlock);
@@ -150,6 +156,10 @@ impl Machine for Context<'_, '_> {
         }
     }
 
+    fn refuse_input(&mut self, socket: SocketId) {
+        self.world.refuse_input(socket);
+    }
+
     fn close_socket(&mut self, socket: SocketId) {
         if self.socket_call(b'c', socket, "close") {
             self.world.close_socket(socket);
@@ -162,8 +172,8 @@ impl Machine for Context<'_, '_> {
         }
     }
 
-    fn set_keepalive(&mut self, socket: SocketId, idle: Option<Span>) {
-        self.world.set_keepalive(socket, idle.map(Span::as_micros));
+    fn set_keepalive(&mut self, socket: SocketId, keepalive: Option<Keepalive>) {
+        self.world.set_keepalive(socket, keepalive);
     }
 
     fn set_timeout(&mut self, socket: SocketId, timeout: Span) {
