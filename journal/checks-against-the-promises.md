@@ -48,3 +48,15 @@ The wider one reached a documented wait that `liveness` did not know: a moved di
 | KS-83 | Its symptom is that of [a bug that is now fixed](bugs/damaged-node-is-awaited-for-ever.md), and of an earlier error of the check. Whether it was either is not known. |
 
 Guided hunts with the restored checks and a wider budget made 167,000 short runs in 1.55 core-hours, 52,000 of them with operators' steps favoured. None broke a property of safety.
+
+## The losses in the zoo
+
+| Loss | Patch | One short default hunt |
+|---|---|---|
+| chain-1 | `restart-forgets-a-replacement` | Missed in 100 core-seconds |
+| quorum-2, 3 | `replaced-machine-counts-after-a-reboot` | Missed in 100 core-seconds |
+| chain-2, quorum-5 | `forgotten-start-outranks-a-chain` | Missed in 100 core-seconds |
+| quorum-4 | `last-copy-is-cut-off` | Missed in 100 core-seconds |
+| engine-12 | `merge-gives-up-a-members-data` | Found in 46 core-seconds |
+
+quorum-1 needs a second disk, and quorum-6 a step that forgets a directory. No property sees rot that nothing reads, or tells which rot a boot could have done without (engine-9 and 1).
