@@ -63,6 +63,8 @@ pub enum CheckEvent {
     LineageFollowed,
     /// As the head, it created the START of this chain.
     ChainStarted(Chain),
+    /// As a member, it learned that the START of this epoch has committed.
+    StartCommitted(Epoch),
     /// A checkpoint of the log up to `index` is durable.
     Checkpointed { index: u64 },
     /// It removed checkpointed log files.
@@ -71,6 +73,8 @@ pub enum CheckEvent {
     SnapshotSaved { lender: NodeId, bytes: u64 },
     /// It no longer needs that snapshot.
     SnapshotDiscarded,
+    /// It is giving up a log that ends at `last`, for a part of that or a snapshot, which ends at `kept`.
+    LogReplaced { last: Position, kept: Position },
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
     /// It copied entries until it had all of a peer's log.

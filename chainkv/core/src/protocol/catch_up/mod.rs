@@ -75,13 +75,10 @@ pub(super) struct Fetched {
 }
 
 impl Fetched {
-    /// Whether taking these entries would cut more than STARTs off the log of `store`.
-    pub(super) fn replaces_requests_of(&self, store: &Store) -> bool {
-        let is_request = |entry: &Entry| !matches!(entry, Entry::Start(_));
-        self.last_position > store.log.last()
-            && first_contradiction(store, self.after, &self.entries).is_some_and(|index| {
-                index > store.committed() && store.log.unapplied_after(index - 1).any(is_request)
-            })
+    /// The first index of the log of `store` that this log would replace.
+    pub(super) fn first_cut(&self, store: &Store) -> Option<u64> {
+        first_contradiction(store, self.after, &self.entries)
+            .filter(|_| self.last_position > store.log.last())
     }
 
     /// With the entries of `next` too, if they follow its own.
@@ -127,6 +124,11 @@ impl CatchUp {
 
     fn is_copying_snapshot(&self) -> bool {
         self.source.as_ref().is_some_and(|source| source.sends_snapshot)
+    }
+
+    /// Whether entries or an offer of a snapshot from this node would be taken.
+    pub(super) fn awaits_log(&self, from: NodeId) -> bool {
+        self.source.as_ref().is_some_and(|source| source.node == from && !source.sends_snapshot)
     }
 
     pub(super) fn awaits_store(&self) -> bool {
@@ -284,6 +286,16 @@ impl CatchUp {
             let is_sound = (!peer.damaged, peer.slow.is_none());
             (is_sound, Some(node) == present, peer.last_position)
         });
+        // A damaged node may never get its snapshot across.
+        let is_damaged = |node| health.peers.latest(node).is_some_and(|(it, _)| it.damaged);
+        let need = match (need, best) {
+            (Need::Awaited(Some(source)), Some((other, it)))
+                if is_damaged(source) && !it.damaged =>
+            {
+                Need::Awaited(Some(other))
+            }
+            _ => need,
+        };
         match need {
             Need::Best => lender.or(best.map(|(node, _)| node)),
             // A snapshot holds only what is committed, so anybody's leads towards the awaited log.
@@ -453,6 +465,7 @@ fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<E
                 if !is_uncommitted {
                     break;
                 }
+                emit!(io.host, CheckEvent::LogReplaced { last, kept: after });
                 store.log.truncate(after);
             }
             store.log.append(entry);
