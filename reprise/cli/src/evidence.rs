@@ -1,7 +1,6 @@
 //! A finding's evidence, from the state directory and from the farm that the user has named.
 
 use crate::farm::{Farm, FarmRecords};
-use crate::show::note;
 use anyhow::{Result, ensure};
 use reprise_campaign::recheck::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records,
@@ -20,6 +19,8 @@ pub struct AllEvidence<'a> {
     remote: Evidence<FarmId>,
     /// How many more failures a farm is known to have had.
     pub only_on_farm: u64,
+    /// Why the farm that the user has named could not be asked for its failures.
+    pub farm_error: Option<String>,
 }
 
 impl<'a> AllEvidence<'a> {
@@ -30,12 +31,14 @@ impl<'a> AllEvidence<'a> {
         stored: Option<&StoredFinding>,
     ) -> Result<Self> {
         let (local, remote) = (Evidence(Vec::new()), Evidence(Vec::new()));
-        let mut all = AllEvidence { state, local, farm: None, remote, only_on_farm: 0 };
+        let mut all =
+            AllEvidence { state, local, farm: None, remote, only_on_farm: 0, farm_error: None };
         let Some(stored) = stored else { return Ok(all) };
         all.local = Evidence::read(&mut state, &stored.finding.id)?;
         all.local.0.iter().try_for_each(|exhibit| check_plans(state, exhibit))?;
         let catalog = state.campaign(stored.campaign)?.catalog;
-        if let Some(farm) = farm.filter(|farm| all.should_ask(farm, stored)) {
+        all.farm_error = farm.and_then(|farm| all.outage(farm, stored));
+        if let Some(farm) = farm.filter(|_| all.farm_error.is_none()) {
             all.add(FarmRecords::new(farm, catalog.clone()))?;
         }
         let mut at_hand = Covered::default();
@@ -48,10 +51,11 @@ impl<'a> AllEvidence<'a> {
     }
 
     /// A finding that only local hunts have had does not wait out an outage.
-    fn should_ask(&self, farm: &Farm, stored: &StoredFinding) -> bool {
-        let tell = |error: &_| note(format_args!("note: the farm's failures are not run: {error}"));
-        self.local.occurrences().any(|it| self.state.origin(it.campaign).is_some())
-            || farm.client.occurrences_of(&stored.finding.id).inspect_err(tell).is_ok()
+    fn outage(&self, farm: &Farm, stored: &StoredFinding) -> Option<String> {
+        if self.local.occurrences().any(|it| self.state.origin(it.campaign).is_some()) {
+            return None;
+        }
+        farm.client.occurrences_of(&stored.finding.id).err().map(|error| error.to_string())
     }
 
     fn add(&mut self, mut farm: FarmRecords<'a>) -> Result<()> {

@@ -23,6 +23,8 @@ pub struct FixCheck<'a> {
     pub after: (&'a Build, &'a dyn Oracle),
     /// A failure of the finding that is on record for that very build.
     pub shown_after: Option<(Plan, Failure)>,
+    /// Whether there may be recorded failures that could not even be counted.
+    pub has_unread_records: bool,
     /// The most variations to run.
     pub variations: usize,
     /// The fresh seeds to try.
@@ -36,7 +38,7 @@ pub struct Conclusion {
     pub seen: Verification,
     /// How many recorded failures were not run.
     pub not_rerun: u64,
-    /// Whether only those keep the verdict from being `fixed`.
+    /// Whether only those, or unread records, keep the verdict from being `fixed`.
     pub is_incomplete: bool,
     /// What ended the fresh seeds early, if anything did.
     pub fresh_error: Option<RunError>,
@@ -86,7 +88,8 @@ impl FixCheck<'_> {
             }
         }
         let not_rerun = recorded.due().saturating_sub(seen.rerun) as u64;
-        let is_incomplete = seen.verdict == Verdict::Fixed && not_rerun > 0;
+        let is_incomplete =
+            seen.verdict == Verdict::Fixed && (not_rerun > 0 || self.has_unread_records);
         if is_incomplete {
             seen.verdict = Verdict::Inconclusive;
         }

@@ -87,6 +87,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             .is_some_and(|build| matches!(nondeterminism(build, plan, None), Ok(Some(_))));
     let (state, farm) = (cx.state()?, args.farm.connect()?);
     let mut evidence = AllEvidence::read(&state, farm.as_ref(), stored.as_ref())?;
+    if let Some(error) = &evidence.farm_error {
+        note(format_args!("note: the farm's failures are not run: {error}"));
+    }
     let borrow = |farm: &Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
     let loan = farm.as_ref().and_then(borrow);
     let triage = args.effort.begin("Verifying", named.to_string()).borrowing(loan);
@@ -122,6 +125,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         before: before.as_ref().zip(old),
         after: (&after, &new),
         shown_after,
+        has_unread_records: evidence.farm_error.is_some(),
         variations: args.variations,
         fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
     };
@@ -155,7 +159,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         covered.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
         state.close_finding(&stored.finding.id, after.id(), &covered, &others)?;
     }
-    let gap = is_incomplete.then(|| describe_gap(not_rerun, evidence.only_on_farm));
+    let gap = is_incomplete.then(|| describe_gap(not_rerun, &evidence));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
     if cx.bisect
         && let Some(Counterexample { failure, .. }) = &seen.counterexample
@@ -298,12 +302,18 @@ fn answer(
 }
 
 /// Why so many recorded failures were not run, though nothing else speaks against the fix.
-fn describe_gap(not_rerun: u64, only_on_farm: u64) -> String {
-    if only_on_farm > 0 {
+fn describe_gap(not_rerun: u64, evidence: &AllEvidence<'_>) -> String {
+    if evidence.farm_error.is_some() {
+        return "The bug does not show, but the farm could not be asked for its recorded failures. \
+                Verify again when it answers, or without --farm to judge only this state \
+                directory's failures."
+            .into();
+    }
+    if evidence.only_on_farm > 0 {
         return format!(
             "The bug does not show, but this state directory is not known to have {} that its \
              farm has. Verify again with --farm, and the farm that has them.",
-            counted(only_on_farm, "recorded failure")
+            counted(evidence.only_on_farm, "recorded failure")
         );
     }
     format!(
@@ -331,6 +341,11 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
                 (_, Source::CutShort) => {
                     " This other bug keeps a recorded failure from running to its end, and may \
                      hide the bug in question. Fix this one too, and verify again."
+                }
+                (_, Source::Recorded) => {
+                    " A recorded failure still fails in the same words. \
+                     It reaches other probes, so either the fix is partial or the finding has a \
+                     second bug. Fix this too, and verify again."
                 }
                 (_, Source::OutsideProfile) => {
                     " This needs more than the profile now allows, so the plan cannot judge this \

@@ -227,3 +227,34 @@ fn known_issue_a_hunt_passes_though_a_colleagues_failure_still_fails() {
     let hunt = cluster.run(&format!("hunt {} --seeds 0..1", partial_fix(&cluster, 15)));
     assert!(!hunt.succeeded(), "the hunt passed");
 }
+
+#[test]
+fn a_local_finding_is_not_fixed_by_a_farm_that_refuses_to_name_its_failures() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let old = workdir.plant("old", &[ALWAYS]);
+    cluster.json(1, &format!("hunt {old} --seeds 10..20 --state other"));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..2 -j1")));
+    partial_fix(&cluster, 15);
+    let verify = |build| format!("verify {id} --build ./{build} -j1 --seeds 0");
+    cluster.start_as("revoked", &verify("rest")).finish().json(3);
+    cluster.start_as("revoked", &verify("old")).finish().json(1);
+}
+
+#[test]
+fn a_whole_fix_is_fixed_beside_another_bug_of_its_property() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let bugs = [
+        "0..2500/1/fresh_reads/s0/A reply is old.",
+        "2500..5000/1/fresh_reads/s1/Money vanished from the books.",
+        "5000..7500/1/fresh_reads/s2/Two leaders were elected.",
+    ];
+    let hunt = cluster.json(1, &format!("hunt {} --seeds 0..60", workdir.plant("old", &bugs)));
+    workdir.plant("new", &[bugs[1]]);
+    assert_eq!(list(&hunt["findings"]).len(), 3);
+    for finding in list(&hunt["findings"]) {
+        let verify = format!("verify {} --build ./new -j1 --seeds 64", text(&finding["id"]));
+        cluster.json((finding["symptom"] == "s1").into(), &verify);
+    }
+}

@@ -123,10 +123,9 @@ fn no_verdict_of_a_random_sequence_is_wrong() {
     check(1);
 }
 
-/// The plan's own failure reaches a probe by chance, so a recorded one that does not passes for another bug's.
+/// The finding's plan reaches a probe by chance, and a recorded failure that remains does not.
 #[test]
-#[should_panic(expected = "it fails without reaching the probe")]
-fn known_issue_verify_says_fixed_though_a_recorded_failure_fails_without_a_probe() {
+fn an_incidental_probe_does_not_excuse_a_recorded_failure() {
     check(0);
 }
 

@@ -3,7 +3,7 @@
 use crate::toy::{Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    Difference, FailureType, KnownBug, Likeness, Oracle, TriageError, Verdict, Verification,
+    Difference, FailureType, KnownBug, Likeness, Oracle, Seeds, TriageError, Verdict, Verification,
     analyse, harden, shrink, verify,
 };
 use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Seed, Span, Violation};
@@ -86,6 +86,21 @@ fn failures_that_nothing_tells_from_the_bug_are_never_set_aside() {
     let new = failing(|plan| has(plan, Action::BitRot).then(stale));
     let seeds = (0..20).map(|luck| short(luck, &[Action::BitRot])).collect();
     assert_eq!(compare(&old, &new, seeds).verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn a_recorded_failure_is_not_excused_for_missing_a_probe_of_the_plans_fault() {
+    let old = failing(|_| Some(stale()));
+    let crash = vec![fault(5, 0, Action::Crash), fault(5, 1, Action::Crash)];
+    let faults = [crash, vec![fault(5, 2, Action::Crash)]].concat();
+    let (plan, recorded) = (Plan { faults, ..short(1, &[]) }, short(2, &[Action::BitRot]));
+    for (is_partial, verdict) in [(true, Verdict::Inconclusive), (false, Verdict::Fixed)] {
+        let new = failing(|plan| (is_partial && has(plan, Action::BitRot)).then(stale));
+        let seeds = Seeds { recorded: [recorded.clone()].into_iter(), fresh: std::iter::empty() };
+        let seen = verify(Some(&old), &new, &plan, None, 500, seeds).unwrap();
+        assert_eq!(seen.verdict, verdict);
+        assert_eq!(seen.counterexample.map(|it| it.plan), is_partial.then(|| recorded.clone()));
+    }
 }
 
 #[test]

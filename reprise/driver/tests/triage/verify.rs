@@ -359,7 +359,7 @@ fn a_bug_that_only_a_probe_tells_apart_does_not_hide_a_delayed_one() {
     let mut both = other.clone();
     both.faults.insert(0, Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) });
     for (after, verdict) in
-        [(patient, Verdict::NotFixed), (Toy::with(&[Bug::BadSnapshot]), Verdict::Fixed)]
+        [(patient, Verdict::NotFixed), (Toy::with(&[Bug::BadSnapshot]), Verdict::Inconclusive)]
     {
         let recorded = [other.clone(), both.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };

@@ -5,6 +5,9 @@
 //! any bug, so a failure is set aside if it differs from the bug in question and the old build has
 //! it too. Every other failure keeps the verdict from being fixed.
 //!
+//! A probe never excuses a recorded failure. The catches all descend from one plan, so they share
+//! the probes of its faults, whether or not the bug needs those.
+//!
 //! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
 
 use super::comparison::{Comparison, Observed, Trial};
@@ -54,8 +57,8 @@ pub(super) struct ExtendedSearch<'a> {
     /// original that it lacked.
     old_failures: Vec<(Failure, Vec<Difference>)>,
     shrinks_left: usize,
-    /// The same for recorded failures on the old build.
-    old_shrinks_left: usize,
+    /// The first recorded failure that still fails in the original's words.
+    still_failing: Option<(Plan, Run)>,
 }
 
 impl<'a> ExtendedSearch<'a> {
@@ -71,7 +74,7 @@ impl<'a> ExtendedSearch<'a> {
             seen,
             old_failures,
             shrinks_left: 0,
-            old_shrinks_left: SHRINKS_MAX,
+            still_failing: None,
         };
         comparison.old_failures().for_each(|old| search.note_old(&old.run));
         search
@@ -97,6 +100,11 @@ impl<'a> ExtendedSearch<'a> {
             self.seen.cpu += run_ahead(*after, &mut [&mut recorded, &mut fresh], ROUND)?;
         }
         self.seen.rerun = self.try_plans(Source::Seed, recorded, true)?;
+        // This comes last, since running past such a failure may have shown the bug for certain.
+        if let (Verdict::Fixed, Some((plan, run))) = (self.seen.verdict, self.still_failing.take())
+        {
+            self.hold_against(Verdict::Inconclusive, Source::Recorded, plan, run);
+        }
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
         Ok(())
@@ -162,27 +170,22 @@ impl<'a> ExtendedSearch<'a> {
         };
         let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
         let (recorded, mut due, mut ignored) = (plan.clone(), None, 0);
-        let mut was_other_bug = None;
         while self.seen.verdict == Verdict::Fixed
             && let Some(other) = obstacle(&run)
         {
-            // It has been set aside. It hides nothing if it is what ended the run on the old build.
+            if shows(original, &run.failure) {
+                self.still_failing.get_or_insert_with(|| (plan.clone(), run.clone()));
+            }
+            // It hides nothing if it is what ended the run on the old build.
             if has_symptom(&other) {
                 let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
                 let Some(old @ Run { failure: Some(failure), .. }) = &old else { break };
-                if Difference::between(failure, &other).is_none() {
-                    // In the same words, it may yet have been the bug in question there.
-                    if run.simulated == old.simulated
-                        || Difference::between(original, &other).is_some()
-                    {
-                        break;
-                    }
-                    if was_other_bug.is_none() {
-                        was_other_bug = Some(self.is_other_bug_on_old(&recorded, old)?);
-                    }
-                    if was_other_bug == Some(true) {
-                        break;
-                    }
+                // In the same words, it may yet have been the bug in question there.
+                if Difference::between(failure, &other).is_none()
+                    && (run.simulated == old.simulated
+                        || Difference::between(original, &other).is_some())
+                {
+                    break;
                 }
             }
             let Failure { kind, property, symptom, .. } = other.clone();
@@ -229,26 +232,6 @@ impl<'a> ExtendedSearch<'a> {
             }
         }
         Ok(())
-    }
-
-    /// Whether a failure of the old build is seen to lack a feature of the bug in question.
-    fn is_other_bug_on_old(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
-        let before = self.comparison.before.expect("there are catches");
-        let lacks_a_feature = |search: &Self, run| {
-            search.lacked_feature(&search.comparison.observe(before.catalog(), run)).is_some()
-        };
-        if lacks_a_feature(self, run.clone()) {
-            return Ok(true);
-        }
-        let Some(left) = self.old_shrinks_left.checked_sub(1) else { return Ok(false) };
-        self.old_shrinks_left = left;
-        let shrunk = match shrink(before, plan) {
-            Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(false),
-            shrunk => shrunk?,
-        };
-        let run = before.run(&shrunk.plan)?;
-        self.seen.cpu += shrunk.cpu + run.cpu;
-        Ok(lacks_a_feature(self, run))
     }
 
     fn judge(&mut self, source: Source, plan: Plan, run: Run) -> Result<(), TriageError> {

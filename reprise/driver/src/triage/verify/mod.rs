@@ -119,6 +119,8 @@ pub enum Source {
     NewFailure,
     /// A recorded failure, if another bug keeps it from running to its end.
     CutShort,
+    /// A recorded failure, if it still fails and only a probe tells that from the bug in question.
+    Recorded,
     /// Any of these, if it fails only because it has more than the new build's profile allows.
     OutsideProfile,
 }

@@ -68,6 +68,7 @@ fn on_later(
         before: Some((before, old)),
         after: (after, new),
         shown_after: has_shown_it.then(|| (plan.clone(), finding.failure.clone())),
+        has_unread_records: false,
         variations: FixCheck::VARIATIONS,
         fresh_seeds: first..first + FRESH_SEEDS,
     };
