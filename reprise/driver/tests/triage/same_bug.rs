@@ -6,7 +6,7 @@ use reprise_driver::triage::{
     Difference, FailureType, KnownBug, Likeness, Oracle, Seeds, TriageError, Verdict, Verification,
     analyse, harden, shrink, verify,
 };
-use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Seed, Span, Violation};
+use reprise_plan::{Action, Catalog, Chance, Failure, FailureKind, Plan, Seed, Span, Violation};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A correct toy, but for the failures that a function gives it.
@@ -265,4 +265,37 @@ fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes(
     };
     assert!(matches!(examine(&[0]), Likeness::Same(_)));
     assert!(matches!(examine(&[1, 2]), Likeness::Other(_, why) if why.contains("failover")));
+}
+
+/// A build in which a `buggify!` site forces a failover, as a crash of node 0 does.
+struct Buggified<O>(O);
+
+impl<O: Oracle> Oracle for Buggified<O> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut crashing = plan.clone();
+        let sites =
+            crashing.faults.iter_mut().filter(|it| matches!(it.action, Action::Buggify { .. }));
+        sites.for_each(|it| it.action = Action::Crash);
+        Ok(Run { failure: self.0.run(plan)?.failure, ..self.0.run(&crashing)? })
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second bug is Undecided")]
+fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
+    let site = Action::Buggify { site: "step_down".into(), per_million: Chance(1_000_000) };
+    let with = |action| Plan { faults: vec![fault(5, 0, action)], ..short(1, &[]) };
+    let known = with(Action::Crash);
+    let oracle = Buggified(failing(|plan| {
+        let mut on_leader = plan.faults.iter().filter(|it| it.target == known.faults[0].target);
+        (on_leader.any(|it| it.action == Action::Crash) || has(plan, site.clone())).then(stale)
+    }));
+    let bug = KnownBug::learn(&oracle, &analyse(&oracle, &known).unwrap()).unwrap();
+    let case = (&with(site.clone()), &FailureType::of(&stale()));
+    let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap();
+    assert!(matches!(likeness, Likeness::Other(..)), "the second bug is {likeness:?}");
 }
