@@ -168,7 +168,8 @@ pub struct Status {
     pub synced: u64,
     /// Likewise, how far it has committed.
     pub committed: u64,
-    /// The peers whose heartbeats reach it, while their entries or acknowledgements do not.
+    /// The peers whose heartbeats reach it, while their entries or acknowledgements do not. If it names
+    /// itself too, it lacks only their answers to its gateway's requests.
     pub lacks_from: NodeSet,
     /// Its disk may be slow to read, so all nodes should time some reads of their own.
     pub doubts_reads: bool,
@@ -196,6 +197,16 @@ impl Status {
     /// Whether it is in a sound chain whose START has committed.
     pub(crate) fn is_serving(&self) -> bool {
         self.healthy && self.route.is_some_and(|it| it.epoch == self.promised)
+    }
+
+    /// Whether `sender`, whose status this is, lacks what `peer` should pass along the chain.
+    pub(crate) fn accuses(&self, sender: NodeId, peer: NodeId) -> bool {
+        self.lacks_from.contains(peer) && !self.lacks_from.contains(sender)
+    }
+
+    /// Whether its gateway lacks answers from `peer`.
+    pub(crate) fn complains_of(&self, sender: NodeId, peer: NodeId) -> bool {
+        self.lacks_from.contains(peer) && self.lacks_from.contains(sender)
     }
 }
 

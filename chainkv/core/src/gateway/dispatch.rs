@@ -198,6 +198,8 @@ impl Gateway {
         self.tick_stop(io, protocol, now);
         self.throttle.tick();
         self.window.tick();
+        let requests = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
+        protocol.watch_requests(requests.map(|it| (it.write(), it.first_sent_at)), now);
         if reprise_host::simulating!() {
             let in_flight = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
             let waited = in_flight.map(|it| now.since(it.first_sent_at)).max();

@@ -33,7 +33,7 @@ use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::storage::{Incoming, Store};
-use crate::{Epoch, Member, Message, Processes, Route, Settings, Status};
+use crate::{Epoch, Member, Message, Processes, RequestId, Route, Settings, Status};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use dear_reads::DearReads;
 use health::{Health, Sample, Verdict};
@@ -207,7 +207,7 @@ impl Protocol {
         };
         let before = complaints(self);
         io.outbox.links.tick(io.host);
-        self.health.peers.busy_links = io.outbox.links.busy();
+        self.health.set_busy_links(io.outbox.links.busy());
         self.tick_health(io, now);
         self.probe_links(io, None, now);
         self.tick_pace(io, now);
@@ -244,6 +244,7 @@ impl Protocol {
         let has_started = self.membership.as_ref().is_some_and(|it| it.has_started_by(committed));
         let sample = Sample {
             committed,
+            applied: store.applied().index,
             last: store.log.last().index,
             synced_upstream: self.membership.as_ref().map_or(0, |it| it.synced_upstream),
             is_serving: has_started,
@@ -260,6 +261,11 @@ impl Protocol {
             link_usage: io.outbox.links.usage(),
             client_traffic: io.outbox.clients.tick(),
             draining_links: io.outbox.links.draining(),
+            is_proposing: self.reconfiguration.is_proposing(),
+            repeats_entries: self.membership.as_ref().is_some_and(|it| it.repeats_entries),
+            holds_requests: has_late_read
+                || self.membership.as_ref().is_some_and(Membership::holds_requests),
+            open_round: self.membership.as_ref().and_then(|it| it.lease.open_round()),
         };
         self.health.tick(now, sample);
         // A long lookup may be a stuck disk or just much work. A sync tells which.
@@ -282,6 +288,20 @@ impl Protocol {
             _ => {}
         }
         self.time_a_read(io, now);
+    }
+
+    /// Takes the gateway's unanswered requests: each write's ID, and when each was first sent.
+    pub(crate) fn watch_requests(
+        &mut self,
+        requests: impl Iterator<Item = (Option<RequestId>, Instant)>,
+        now: Instant,
+    ) {
+        let route = self.route.filter(|_| self.knows_serving_chain(now));
+        let owed = requests.filter_map(|(write, sent_at)| {
+            let awaits_head = write.is_some_and(|it| !self.store.has_applied(it));
+            route.map(|route| (if awaits_head { route.head } else { route.tail }, sent_at))
+        });
+        self.health.watch_requests(route, owed, now);
     }
 
     /// Hits the probes that mark the causes of declared bugs. The oldest request has `waited` so long.
@@ -510,14 +530,16 @@ impl Protocol {
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
         let now = io.host.now();
         self.health.peers.record(from, status, now);
-        if status.lacks_from.contains(self.me.node) && self.health.slow().is_none() {
+        if status.accuses(from, self.me.node) && self.health.slow().is_none() {
             self.health.answer_accusation(now);
             if self.health.slow().is_some() {
                 self.heartbeat(io);
             }
         }
-        self.sender.on_status(from, &status);
-        self.store.end_loan(io.host, from, |lent| lent <= status.last_position);
+        if self.sender.is_of_copier(from, &status) {
+            self.sender.on_status(from, &status);
+            self.store.end_loan(io.host, from, |lent| lent <= status.last_position);
+        }
         if let Some(route) = status.route {
             self.learn_route(route);
             self.learn_of_start(io, route.epoch);

@@ -109,6 +109,11 @@ pub(super) struct WaitingReads {
 }
 
 impl WaitingReads {
+    /// Whether some wait for anything but a round.
+    pub(super) fn has_queue(&self) -> bool {
+        !self.cold.is_empty() || !self.dear.is_empty()
+    }
+
     fn add(&mut self, read: Read) {
         let is_retry = self.this_round.iter().chain(&self.next_round).any(|it| it.id == read.id);
         if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {

@@ -42,6 +42,8 @@ pub(super) struct Membership {
     at_last_tick: (u64, u64),
     /// For how many ticks an acknowledgement has been overdue, with nothing resent.
     overdue_ticks: u64,
+    /// Whether long entries have been sent again since the last commit.
+    pub(super) repeats_entries: bool,
     submissions: Submissions,
     pace: Pace,
     early: EarlyEntries,
@@ -62,12 +64,18 @@ impl Membership {
             synced_reported: inherited,
             at_last_tick: (0, 0),
             overdue_ticks: 0,
+            repeats_entries: false,
             submissions: Submissions::default(),
             pace: Pace::default(),
             early: EarlyEntries::default(),
             lease: Lease::default(),
             reads: WaitingReads::default(),
         }
+    }
+
+    /// Whether requests wait here for their turn.
+    pub(super) fn holds_requests(&self) -> bool {
+        !self.submissions.is_empty() || self.reads.has_queue()
     }
 
     /// Whether the epoch's START is at or before `index`.
@@ -250,6 +258,7 @@ impl Protocol {
         let Some(member) = self.membership.as_mut().filter(|_| index > before) else { return };
         self.store.commit(index);
         member.pace.committed(index);
+        member.repeats_entries = false;
         member.sent = member.sent.max(index);
         if !member.has_started_by(before) {
             sometimes!(io.host, "start.committed");
@@ -332,16 +341,22 @@ impl Protocol {
         member.synced_reported = acknowledged;
         let bytes: u64 = log.unapplied_after(acknowledged).map(Entry::weight).sum();
         let Some(next) = member.downstream.filter(|_| bytes >= LONG_MESSAGE_BYTES as u64) else {
-            member.sent = acknowledged;
+            // Even short repeats can fill a narrow link, so behind a backlog they come ever more rarely.
+            let is_busy = member.downstream.is_some_and(|it| io.outbox.links.busy().contains(it));
+            let ticks = member.overdue_ticks;
+            if !is_busy || ticks <= PATIENCE_TICKS_MAX || ticks.is_power_of_two() {
+                member.sent = acknowledged;
+            }
             return;
         };
         let patience = (bytes / BYTES_A_TICK).min(PATIENCE_TICKS_MAX);
-        if member.overdue_ticks <= patience || self.health.peers.busy_links.contains(next) {
+        if member.overdue_ticks <= patience || io.outbox.links.busy().contains(next) {
             return;
         }
         member.overdue_ticks = 0;
         let held = self.health.peers.latest(next).map(|(status, _)| status.last_position);
         let held = held.filter(|it| it.epoch == member.chain.epoch).map_or(0, |it| it.index);
+        member.repeats_entries = held.max(acknowledged) < member.sent;
         member.sent = member.sent.min(held.max(acknowledged));
         if member.sent > acknowledged {
             // The acknowledgement may be what was lost, and any repeat brings another.

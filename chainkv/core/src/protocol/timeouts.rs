@@ -65,6 +65,12 @@ pub(super) const GAP_MIN: Span = Span::millis(400);
 /// gets this long whatever `stall_ms` is, or each new chain could have the same link.
 pub(super) const GAP_KNOWN: Span = Span::secs(2);
 
+/// No excuse for a lack of service outlasts this, or `stall_ms` or `silence_ms` if longer.
+pub(super) const OUTAGE_MIN: Span = Span::millis(2_500);
+
+/// A gateway complains of an unanswered request for this long, so that its client can try another.
+pub(super) const COMPLAINT_STANDS: Span = Span::secs(3);
+
 /// The longest random wait before proposing, which makes rival proposals rare.
 pub(super) const BACKOFF: Span = Span::millis(200);
 

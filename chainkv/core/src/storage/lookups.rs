@@ -91,6 +91,11 @@ impl Wanted {
 }
 
 impl Store {
+    /// Whether this is the last request of its lane to have been applied here.
+    pub(crate) fn has_applied(&self, request: crate::RequestId) -> bool {
+        self.summary.used_lane(request).is_some_and(|lane| lane.sequence == request.sequence)
+    }
+
     /// Whether these encoded commands need a key that is not in memory.
     pub(crate) fn lacks(&self, commands: &[u8]) -> bool {
         let is_lacking = |key: &[u8], bytes| self.table.in_memory(key, bytes).is_none();

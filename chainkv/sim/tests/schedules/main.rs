@@ -10,6 +10,7 @@ mod emptied_disks;
 mod eras;
 mod full_disks;
 mod lab;
+mod lasting_faults;
 mod lease_wait;
 mod lineages;
 mod lossy;

@@ -5,7 +5,7 @@ use crate::constants::CHUNKS_MAX;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
 use crate::storage::Store;
-use crate::{Entry, Message, NODES, Position, Status};
+use crate::{BootId, Entry, Message, NODES, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
@@ -21,6 +21,15 @@ pub(in crate::protocol) struct Sender {
     /// That bound does not hold for a peer that is copying from this node, or its rebuild might never
     /// end. It counts as doing so for this many more ticks.
     copying_for: [u8; NODES],
+    copiers: [Option<Copier>; NODES],
+}
+
+/// Of a peer's processes that have been heard lately, the one that is furthest behind.
+#[derive(Clone, Copy)]
+struct Copier {
+    boot: BootId,
+    last_position: Position,
+    silent_ticks: u8,
 }
 
 impl Sender {
@@ -32,6 +41,22 @@ impl Sender {
 
     pub(in crate::protocol) fn tick(&mut self) {
         self.copying_for = self.copying_for.map(|ticks| ticks.saturating_sub(1));
+        for copier in &mut self.copiers {
+            copier.iter_mut().for_each(|it| it.silent_ticks += 1);
+            copier.take_if(|it| it.silent_ticks > COPYING_TICKS);
+        }
+    }
+
+    /// Whether a status shows how far the peer's copy has come. A machine that was replaced may still
+    /// be heard, and what it holds says nothing of what its replacement needs.
+    pub(in crate::protocol) fn is_of_copier(&mut self, peer: NodeId, status: &Status) -> bool {
+        let (Status { boot, last_position, .. }, copier) =
+            (*status, &mut self.copiers[peer.index()]);
+        let is_other = copier.is_some_and(|it| it.boot != boot && it.last_position < last_position);
+        if !is_other {
+            *copier = Some(Copier { boot, last_position, silent_ticks: 0 });
+        }
+        !is_other || self.copying_for[peer.index()] == 0
     }
 
     /// A peer is being served. Only a loan begins a copy.

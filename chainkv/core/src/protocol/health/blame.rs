@@ -20,7 +20,7 @@ impl Health {
         }
         // Where acknowledgements are lost, their receiver may be the only member that stalls.
         if is_stalled && self.gaps.sender().is_some() && self.can_do_without(self.me, now) {
-            self.doubt_own_links();
+            self.become_slow(now, Some(Slowness::Link));
         }
     }
 
@@ -31,7 +31,7 @@ impl Health {
         } else if let Some(sender) = self.gaps.sender()
             && self.can_do_without_all([self.me, sender.node].into_iter().collect(), now)
         {
-            self.doubt_own_links();
+            self.become_slow(now, Some(Slowness::Link));
         }
         self.gaps.close(now);
     }
@@ -58,13 +58,16 @@ impl Health {
     /// The [`Status::lacks_from`](crate::Status::lacks_from) to send now.
     pub(in crate::protocol) fn lacks_from(&self, now: Instant, is_supplied: bool) -> NodeSet {
         let senders = self.gaps.senders(now, is_supplied);
+        if senders.is_empty() && !self.complaints().is_empty() {
+            return self.complaints().iter().chain([self.me]).collect();
+        }
         let is_to_blame = !senders.is_empty() && self.losses.stands_out(self.me, now, &self.peers);
         if is_to_blame { NodeSet::default() } else { senders }
     }
 
     /// Whether a peer gets this node's heartbeats, but not what it needs from it.
     pub(super) fn is_accused(&self, now: Instant) -> bool {
-        self.peers.heard(now).any(|(_, peer)| peer.lacks_from.contains(self.me))
+        self.peers.heard(now).any(|(node, peer)| peer.accuses(node, self.me))
     }
 
     /// A member of a chain that commits has shown that it can send, whatever a peer says.

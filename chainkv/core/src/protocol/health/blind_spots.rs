@@ -19,7 +19,6 @@ pub(super) struct BlindSpots {
     /// Those that have come under one `chain`.
     late_replies: Streak,
     chain: Option<Epoch>,
-    lost_requests: Streak,
     queueing: Streak,
     own_delays: Streak,
 }
@@ -41,7 +40,7 @@ impl Streak {
 }
 
 impl Health {
-    /// No rule looks at how long a gateway has `waited`, so a link may lose anything but heartbeats.
+    /// No rule minds how long a gateway has `waited`, if its requests are answered within seconds.
     pub(in crate::protocol) fn mark_replies(
         &mut self,
         host: &mut dyn Host,
@@ -55,15 +54,6 @@ impl Health {
         }
         let has_lasted = late_replies.has_lasted(serving.is_some() && waited >= LATE, now);
         sometimes!(host, has_lasted, "health.overlooks_late_replies");
-
-        // If the requests were in the log, some member would find the chain stalled.
-        let is_late = waited >= LATE;
-        let is_doubted = is_late
-            && !(self.is_healthy(now) && self.peers.heard(now).all(|(_, peer)| peer.healthy));
-        let lost_requests = &mut self.blind_spots.lost_requests;
-        lost_requests.0.take_if(|_| is_doubted);
-        let has_lasted = lost_requests.has_lasted(is_late && !is_doubted, now) && has_lasted;
-        sometimes!(host, has_lasted, "health.overlooks_lost_requests");
     }
 
     /// Marks why this node's chain stands although it serves badly, or falls although no node stands out.

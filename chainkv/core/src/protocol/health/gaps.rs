@@ -14,6 +14,8 @@ use reprise_host::{Instant, NodeId, Span};
 pub(in crate::protocol) struct Gaps {
     /// In the entries and the syncs that come down the chain, and in the commits that come up.
     open: [Option<Gap>; 3],
+    /// The member for whose answer to a renewal the tail has waited long.
+    pub(super) withholder: Option<Member>,
     /// The process that this node last waited for in vain, and when it gave up.
     accused: Option<(Member, Instant)>,
 }
@@ -63,13 +65,18 @@ impl Gaps {
 
     /// The neighbour at the other end of a gap.
     pub(super) fn sender(&self) -> Option<Member> {
-        self.open.iter().flatten().find(|gap| gap.has_lasted).map(|gap| gap.sender)
+        self.open
+            .iter()
+            .flatten()
+            .find(|gap| gap.has_lasted)
+            .map(|gap| gap.sender)
+            .or(self.withholder)
     }
 
     /// This node has left its chain.
     pub(super) fn close(&mut self, now: Instant) {
         self.sender().into_iter().for_each(|sender| self.accuse(sender, now));
-        self.open = Default::default();
+        (self.open, self.withholder) = Default::default();
     }
 
     pub(in crate::protocol) fn accuse(&mut self, sender: Member, now: Instant) {

@@ -13,6 +13,7 @@ mod distrust;
 mod gaps;
 mod losses;
 mod meters;
+mod outage;
 mod peers;
 mod round_trips;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use distrust::Distrust;
 use gaps::Gaps;
 use losses::LossMeter;
 use meters::{CheckpointMeter, LookupMeter, ReadMeter, SyncMeter};
+use outage::Outage;
 use reprise_host::{Instant, NodeId, Span};
 use round_trips::RoundTrips;
 
@@ -74,6 +76,7 @@ pub(super) enum EvictionReason {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub(super) committed: u64,
+    pub(super) applied: u64,
     /// The last index in its log, and the last that it knows all members before it to have synced.
     pub(super) last: u64,
     pub(super) synced_upstream: u64,
@@ -100,6 +103,13 @@ pub(super) struct Sample {
     pub(super) client_traffic: [u32; 2],
     /// The peers that are taking in a backlog.
     pub(super) draining_links: NodeSet,
+    pub(super) is_proposing: bool,
+    /// Whether it has sent long entries again, and nothing has committed since.
+    pub(super) repeats_entries: bool,
+    /// Whether requests wait at this node for their turn, or for its disk.
+    pub(super) holds_requests: bool,
+    /// The tail's open round of renewals, and those that have yet to answer.
+    pub(super) open_round: Option<(u64, NodeSet)>,
 }
 
 pub(super) struct Health {
@@ -128,6 +138,7 @@ pub(super) struct Health {
     recovered_at: Option<Instant>,
     watched: Option<Watched>,
     blind_spots: BlindSpots,
+    outage: Outage,
 }
 
 /// The chain that this node is in.
@@ -165,6 +176,7 @@ impl Health {
             recovered_at: None,
             watched: None,
             blind_spots: BlindSpots::default(),
+            outage: Outage::default(),
         }
     }
 
@@ -176,6 +188,7 @@ impl Health {
     pub(super) fn left(&mut self, now: Instant) {
         self.take_blame_on_leaving(now);
         self.watched = None;
+        self.outage.leave_chain();
     }
 
     /// How long this node has been in its chain.
@@ -195,6 +208,7 @@ impl Health {
         self.peers.tick(allowance, sample.draining_links, now);
         self.losses.tick(now, &self.peers, elapsed == now.since(self.ticked_at));
         let has_committed = sample.committed > self.sample.committed;
+        let has_waited = self.sample.is_serving && sample.applied < self.sample.last;
         (self.sample, self.ticked_at) = (sample, now);
         self.checkpoints.tick(now, elapsed, &sample);
         self.lookups.tick(now, elapsed, &sample);
@@ -204,6 +218,8 @@ impl Health {
         self.tick_reads(now);
         self.gaps.forget_restarted(&self.peers);
         self.watch_chain(now, has_committed);
+        self.tick_outage(now, elapsed, has_waited);
+        self.gaps.withholder = self.withholds_renewal(now);
         self.take_blame(now);
     }
 
@@ -525,6 +541,7 @@ impl Health {
             _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {
                 Verdict::Stalled
             }
+            _ if self.is_overdue(now) => Verdict::Stalled,
             _ => Verdict::Healthy,
         })
     }

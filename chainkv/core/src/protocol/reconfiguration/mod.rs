@@ -266,7 +266,8 @@ impl Protocol {
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
         let yields = yields || self.health.should_step_aside(now);
         let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
-        let is_fit = !yields && !rests && (self.membership.is_some() || self.is_close(now));
+        let holds_back = (yields || rests) && !self.health.is_unled();
+        let is_fit = !holds_back && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)
     }
