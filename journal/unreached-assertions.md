@@ -8,7 +8,7 @@ verdict compares them with the hits that are already summed, so a farm and JUnit
 Two faults would have made it wrong:
 
 - A probe that a process hit just before it exited was never counted. It now waits for the machine's next boot.
-- The catalog holds only what the run without faults declared. Other assertions are counted as statistics. Short runs report none, so only reference seeds count for those.
+- The catalog holds only what the run without faults declared. Other assertions are counted as statistics. Short runs report those too.
 
 ## One program, several workloads
 
@@ -21,4 +21,4 @@ with a program that holds the assertions of three workloads and runs one.
 | No pass only if none is reached | One trivial assertion would hide all the others. |
 | **The first, except that a `--first` hunt needs only one** | Chosen, as the narrowest that meets both. |
 
-So a `--first` hunt can pass with an assertion unreached. It lists those, and the manual says so.
+So a `--first` hunt could pass with an assertion unreached. That was a false pass, and [the first rule has replaced it](bugs/kt-4-first-needs-one-assertion.md).

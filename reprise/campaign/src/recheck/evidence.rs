@@ -33,7 +33,16 @@ pub fn occurrence_name(campaign: &str, finding: &FindingId) -> String {
     format!("{campaign}/{finding}")
 }
 
+pub(super) fn campaign_name(occurrence: &str) -> &str {
+    occurrence.split('/').next().unwrap_or_default()
+}
+
 impl<Campaign> Occurrence<Campaign> {
+    /// Whether its plan is another than that of one of its failures.
+    pub(super) fn has_own_plan(&self) -> bool {
+        self.finding.shrunk || self.finding.seeds == 0
+    }
+
     pub(super) fn recorded(
         &self,
         with_plan: bool,
@@ -101,6 +110,13 @@ impl Covered {
     /// Whether it includes an occurrence that now has so many failures.
     pub fn includes(&self, occurrence: &str, failures: u64) -> bool {
         self.0.get(occurrence).is_some_and(|&covered| covered >= failures)
+    }
+
+    /// Includes an occurrence, also under the names that it had before its finding was recognised.
+    pub fn add_under_every_name<Campaign>(&mut self, occurrence: &Occurrence<Campaign>) {
+        let Occurrence { name, finding, .. } = occurrence;
+        let ids = finding.aliases.iter().chain([&finding.id]);
+        self.0.extend(ids.map(|id| (occurrence_name(campaign_name(name), id), finding.seeds)));
     }
 
     /// Includes these occurrences too.

@@ -65,11 +65,12 @@ fn an_assertion_that_only_a_fault_brings_to_light_must_be_hit_too() {
 }
 
 #[test]
-fn only_a_search_for_the_first_failure_is_content_with_one_assertion_of_two() {
+fn a_search_for_the_first_failure_must_hit_every_assertion_too() {
     let [declared, met] = [false, true].map(|it| line("always", true, it, it));
     let (first, other) = (format!("{HUNT} --first"), met.replace("it adds up", "another"));
     run(&system("", &declared, &other), 2, HUNT);
-    let hunt = run(&system("", &declared, &other), 0, &first);
+    run(&system("", &declared, &other), 2, &first);
+    let hunt = run(&system("may_not_reach = [\"it adds up\"]", &declared, &other), 0, &first);
     assert_eq!(hunt["never_fired"]["probes"], json!(["it adds up"]));
     run(&system("", &declared, ":"), 2, &first);
 }
@@ -88,6 +89,94 @@ fn junit_and_a_farm_agree_on_whether_an_assertion_was_hit() {
         for report in ["here.xml", "there.xml"].map(|it| workdir.read(it)) {
             let has_error = report.contains("errors=\"1\"") && report.contains("it adds up");
             assert_eq!(has_error, status == 2, "{report}");
+        }
+    }
+}
+
+/// A record of an `always` with these further fields.
+fn record(condition: bool, more: &str) -> String {
+    let fields = r#""assert_type":"always","message":"it adds up","must_hit":true,"hit":true"#;
+    format!(r#"{{"antithesis_assert":{{{fields},"condition":{condition}{more}}}}}"#)
+}
+
+#[track_caller]
+fn violation(keys: &str, script: &str, status: i32) -> serde_json::Value {
+    let workdir = system("", ":", script);
+    let file = workdir.read("reprise.toml").replace("[profile]", &format!("{keys}\n[profile]"));
+    workdir.write("reprise.toml", &file);
+    run(&workdir, status, "replay 1")["violation"].clone()
+}
+
+#[track_caller]
+fn writing(script: &str, status: i32) -> serde_json::Value {
+    violation("", &format!("exec >/dev/antithesis; {script}"), status)
+}
+
+#[test]
+fn assertions_are_read_wherever_the_sdks_variables_lead() {
+    let (file, folder) = ("ANTITHESIS_SDK_LOCAL_OUTPUT", "ANTITHESIS_OUTPUT_DIR");
+    for (keys, script) in [
+        (format!("env.{folder} = '/out'"), format!("echo $R >${folder}/sdk.jsonl")),
+        (format!("env.{file} = 'own.json'"), format!("echo $R >${file}")),
+        (format!("env.{file} = '/dev/null'"), format!("echo $R >${file}")),
+        (format!("env.{file} = '/dev/stdout'"), format!("echo $R >${file}")),
+        (String::new(), format!("{file}=/data/own sh -c 'echo $R >${file}'")),
+    ] {
+        let keys = format!("{keys}\nenv.R = '{}'", record(false, ""));
+        assert_eq!(violation(&keys, &script, 1)["property"], "it adds up", "{script}");
+    }
+}
+
+#[test]
+fn a_record_needs_no_line_end_and_an_unfinished_one_hides_no_failure() {
+    let [sound, broken] = [true, false].map(|it| record(it, r#","details":"\"}}\\""#));
+    let found = writing(&format!("printf %s '{sound}{broken}'"), 1);
+    assert_eq!(found["property"], "it adds up");
+    writing(&format!("printf %s '{}'; exit", &sound[..sound.len() - 1]), 0);
+    let unfinished = format!("printf %s '{}' >/dev/antithesis", &broken[..broken.len() - 1]);
+    assert_eq!(writing(&format!("{unfinished}; exit"), 2)["symptom"], "malformed assertion");
+    let refusal = run(&system("", &unfinished, ":"), 2, "build");
+    assert!(text(&refusal["error"]).contains("cannot be read"), "{refusal}");
+}
+
+#[test]
+fn nothing_that_is_only_quoted_keeps_an_assertion_from_being_judged() {
+    let deep = format!("{}{}", "[".repeat(200), "]".repeat(200));
+    let more = format!(r#","location":null,"details":["\udcff\ud83d\ude00{}",1e999,{deep}]"#, '\t');
+    writing(&format!("printf '%s\\n' '{}'", record(true, &more)), 0);
+    violation(
+        "",
+        &format!("printf '%s\\n' '{}'", record(false, &more).replace("up", r"\udcff")),
+        1,
+    );
+    writing(&format!("printf '{}\\n'", record(false, r#","details":"%2000000s""#)), 1);
+    let named = record(false, "").replace("it adds up", "unsupported");
+    assert_eq!(writing(&format!("echo '{named}'"), 1)["property"], "assertion unsupported");
+}
+
+#[test]
+fn short_runs_count_an_assertion_that_only_a_fault_brings_to_light() {
+    let [unmet, met] = [false, true].map(|it| line("sometimes", true, true, it));
+    let hunt = "hunt --guided --budget 1 --jobs 1";
+    assert!(text(&run(&system("", ":", &unmet), 2, hunt)["error"]).contains("`it adds up`"));
+    run(&system("", ":", &format!("{unmet}; {met}")), 0, hunt);
+}
+
+#[test]
+fn faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name() {
+    let late = r#"sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
+    run(&system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$"), 0, HUNT);
+}
+
+#[test]
+fn deleting_a_broken_assertion_that_need_not_be_hit_is_no_fix() {
+    for kind in ["reachability", "always"] {
+        let [declared, broken] = [false, true].map(|hit| line(kind, false, hit, false));
+        let buggy = system("", &declared, &broken);
+        let id = run(&buggy, 1, HUNT)["findings"][0]["id"].take();
+        for (first, status) in [(":", 3), (&declared, 0)] {
+            buggy.write("reprise.toml", &system("", first, ":").read("reprise.toml"));
+            run(&buggy, status, &format!("verify {} --seeds 0 --jobs 2", text(&id)));
         }
     }
 }

@@ -2,8 +2,13 @@
 
 mod conformance;
 mod failures;
+mod full_disks;
 mod hangs;
+mod keepalives;
 mod lab;
 mod machines;
 mod memory;
+mod other_processes;
 mod posix_timers;
+mod races;
+mod random_calls;
