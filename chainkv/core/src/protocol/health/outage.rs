@@ -52,6 +52,11 @@ impl Health {
         OUTAGE_MIN.max(Span::millis(self.settings.stall_ms.max(self.settings.silence_ms)))
     }
 
+    /// A request that has waited this long counts as unanswered.
+    fn request_limit(&self) -> Span {
+        self.outage_limit().min(Span::millis(self.settings.request_timeout_ms) - TICK)
+    }
+
     /// `has_waited` says whether an entry has now been unapplied for a whole tick.
     pub(super) fn tick_outage(&mut self, now: Instant, elapsed: Span, has_waited: bool) {
         let (sample, peers) = (self.sample, || self.peers.heard(now).map(|(_, it)| it));
@@ -137,8 +142,7 @@ impl Health {
             self.outage.unanswered = Default::default();
         }
         let Some((_, serving_since)) = self.outage.route else { return };
-        let timeout = Span::millis(self.settings.request_timeout_ms);
-        let too_long = self.outage_limit().min(timeout - TICK);
+        let too_long = self.request_limit();
         for series in &mut self.outage.unanswered {
             series.take_if(|(_, last)| now.since(*last) > COMPLAINT_STANDS);
         }
@@ -167,7 +171,7 @@ impl Health {
         let memory = self.outage_limit() + COMPLAINT_STANDS;
         if complaints.count() >= COMPLAINTS_MIN
             && self.outage.loaded_at.is_none_or(|at| now.since(at) > memory)
-            && self.answer_time(now, |_| true) < self.outage_limit() / 4
+            && self.answer_time(now, |_| true) < self.request_limit() / 4
             && self.verdict(now) == Some(Verdict::Healthy)
         {
             self.become_slow(now, Some(Slowness::Link));
