@@ -29,3 +29,4 @@ Steps 1 and 2 are each compared with brute force on 240,000 small histories. The
 ## Cost
 Only a history on which the search gave up pays: at most as many search steps again.
 A history can still be too hard, as when hints are missing, or a refused command equals others of unknown outcome.
+Of 1,025 failing runs of a fresh hunt of that base, two stay so. Each has a refused `INCR`.

@@ -65,6 +65,8 @@ pub struct Code {
 pub struct Trial {
     /// The SDK assertions that they declared as probes, each with its file and line.
     pub probes: BTreeMap<String, (String, u32)>,
+    /// The other assertions that they declared, such as an `Unreachable`.
+    pub assertions: BTreeSet<String>,
     /// When each machine that printed a history began it.
     pub first_calls: BTreeMap<u8, Span>,
     /// Whether a final command printed one too.
@@ -75,6 +77,10 @@ pub struct Trial {
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
     pub had_late_input: bool,
+    /// The assertions that each machine first reached after some input.
+    pub judged_replies: BTreeSet<(u8, String)>,
+    /// The clients that reached such an assertion, printed no history, and still got input then.
+    pub served_clients: BTreeSet<u8>,
     /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
     /// The families of the keys that they wrote.

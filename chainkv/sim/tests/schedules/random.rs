@@ -96,6 +96,13 @@ fn two_processes_of_one_node_never_make_two_histories() {
         }
         lab.split(&[&ALL]);
         lab.start(&ALL);
+        lab.wait(Span::secs(20));
+        // No node can know that two disks were not rolled back, which would leave a spare the only replica.
+        if lab.field(0, "wait") == "replaced_process" {
+            assert!(["n3", "n4", "n3,n4"].contains(&&*lab.field(0, "wait_nodes")));
+            lab.recover(&ALL);
+            assert!(lab.get(0, "count").parse::<u64>().unwrap() >= counter.latest().1);
+        }
         counter.finish(&mut lab, 0);
         assert!(lab.exits().is_empty());
     }

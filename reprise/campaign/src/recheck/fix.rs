@@ -4,7 +4,8 @@ use super::recorded_plans::RecordedPlans;
 use crate::Profile;
 use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::{
-    Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification, verify,
+    Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification,
+    deleted_check, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 
@@ -22,6 +23,8 @@ pub struct FixCheck<'a> {
     pub after: (&'a Build, &'a dyn Oracle),
     /// A failure of the finding that is on record for that very build.
     pub shown_after: Option<(Plan, Failure)>,
+    /// Whether there may be recorded failures that could not even be counted.
+    pub has_unread_records: bool,
     /// The most variations to run.
     pub variations: usize,
     /// The fresh seeds to try.
@@ -35,7 +38,7 @@ pub struct Conclusion {
     pub seen: Verification,
     /// How many recorded failures were not run.
     pub not_rerun: u64,
-    /// Whether only those keep the verdict from being `fixed`.
+    /// Whether only those, or unread records, keep the verdict from being `fixed`.
     pub is_incomplete: bool,
     /// What ended the fresh seeds early, if anything did.
     pub fresh_error: Option<RunError>,
@@ -75,8 +78,18 @@ impl FixCheck<'_> {
                 seen.counterexample = Some(Counterexample { plan: failing, failure, source });
             }
         }
+        if let (Verdict::Fixed, Some((before, old))) = (seen.verdict, before) {
+            let bug = if former.is_some() { former.cloned() } else { old.run(plan)?.failure };
+            let crash = bug.filter(|it| it.kind == FailureKind::Crash);
+            seen.unchecked_property =
+                crash.and_then(|it| deleted_check(&it, &before.sources(), &after.sources()));
+            if seen.unchecked_property.is_some() {
+                seen.verdict = Verdict::Inconclusive;
+            }
+        }
         let not_rerun = recorded.due().saturating_sub(seen.rerun) as u64;
-        let is_incomplete = seen.verdict == Verdict::Fixed && not_rerun > 0;
+        let is_incomplete =
+            seen.verdict == Verdict::Fixed && (not_rerun > 0 || self.has_unread_records);
         if is_incomplete {
             seen.verdict = Verdict::Inconclusive;
         }

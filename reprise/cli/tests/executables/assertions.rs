@@ -65,11 +65,12 @@ fn an_assertion_that_only_a_fault_brings_to_light_must_be_hit_too() {
 }
 
 #[test]
-fn only_a_search_for_the_first_failure_is_content_with_one_assertion_of_two() {
+fn a_search_for_the_first_failure_must_hit_every_assertion_too() {
     let [declared, met] = [false, true].map(|it| line("always", true, it, it));
     let (first, other) = (format!("{HUNT} --first"), met.replace("it adds up", "another"));
     run(&system("", &declared, &other), 2, HUNT);
-    let hunt = run(&system("", &declared, &other), 0, &first);
+    run(&system("", &declared, &other), 2, &first);
+    let hunt = run(&system("may_not_reach = [\"it adds up\"]", &declared, &other), 0, &first);
     assert_eq!(hunt["never_fired"]["probes"], json!(["it adds up"]));
     run(&system("", &declared, ":"), 2, &first);
 }
@@ -165,4 +166,67 @@ fn short_runs_count_an_assertion_that_only_a_fault_brings_to_light() {
 fn faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name() {
     let late = r#"sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
     run(&system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$"), 0, HUNT);
+}
+
+#[test]
+fn deleting_a_broken_assertion_that_need_not_be_hit_is_no_fix() {
+    for kind in ["reachability", "always"] {
+        let [declared, broken] = [false, true].map(|hit| line(kind, false, hit, false));
+        let buggy = system("", &declared, &broken);
+        let id = run(&buggy, 1, HUNT)["findings"][0]["id"].take();
+        for (first, status) in [(":", 3), (&declared, 0)] {
+            buggy.write("reprise.toml", &system("", first, ":").read("reprise.toml"));
+            run(&buggy, status, &format!("verify {} --seeds 0 --jobs 2", text(&id)));
+        }
+    }
+}
+
+/// The command that verifies the first finding of a hunt.
+fn verify_first(workdir: &Workdir) -> String {
+    format!(
+        "verify {} --seeds 0 --variations 64 --jobs 2",
+        text(&run(workdir, 1, HUNT)["findings"][0]["id"])
+    )
+}
+
+#[test]
+fn putting_a_broken_assertion_out_of_reach_is_no_fix_and_nor_is_a_bisection() {
+    let [declared, met] = [false, true].map(|it| line("always", true, it, it));
+    let workdir = system("", &declared, &line("always", true, true, false));
+    let verify = verify_first(&workdir);
+    for (second, flag, status, is_gone) in
+        [(":", "", 3, false), (&met, "--bisect", 0, false), (&met, "", 0, true)]
+    {
+        workdir.write("reprise.toml", &system("", &declared, second).read("reprise.toml"));
+        run(&workdir, status, format!("{verify} {flag}").trim());
+        assert_eq!(workdir.json(0, "findings")["findings"][0]["label"] == "gone", is_gone);
+    }
+}
+
+#[test]
+fn weakening_a_broken_promise_is_no_fix() {
+    let loses = "while :; do i=$(od -An -N8 -tx8 /dev/urandom); \
+                 printf 'history: 1 add s %s\\nhistory: 1 ok\\n' $i; \
+                 printf 'history: 1 members s\\nhistory: 1 ok\\n'; sleep 0.5; done";
+    let workdir = system("promises.sets = ['fresh']", ":", ":");
+    let file = workdir.read("reprise.toml").replace("exec sleep 999", &loses.replace('\\', "\\\\"));
+    let file = file.replace("read_only = {", "read_only = { '/usr/bin/od' = '/bin/od',");
+    workdir.write("reprise.toml", &file);
+    let verify = verify_first(&workdir);
+    workdir.write("reprise.toml", &file.replace("['fresh']", "[]"));
+    assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
+}
+
+#[test]
+fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
+    let keeps = "while :; do echo history: 1 read k; read v <k || v=nil; echo history: 1 ok $v; \
+                 [ $v = a ] || { echo history: 1 write k a; echo a >k; echo history: 1 ok; }; \
+                 sleep 0.1; done";
+    let workdir = system("damaged_disks = 1", ":", ":");
+    let file =
+        workdir.read("reprise.toml").replace("crash", "wipe").replace("exec sleep 999", keeps);
+    workdir.write("reprise.toml", &file);
+    let verify = verify_first(&workdir);
+    workdir.write("reprise.toml", &file.replace("damaged_disks = 1", ""));
+    assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
 }

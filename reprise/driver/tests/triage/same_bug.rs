@@ -3,10 +3,10 @@
 use crate::toy::{Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    Difference, FailureType, KnownBug, Likeness, Oracle, TriageError, Verdict, Verification,
+    Difference, FailureType, KnownBug, Likeness, Oracle, Seeds, TriageError, Verdict, Verification,
     analyse, harden, shrink, verify,
 };
-use reprise_plan::{Action, Catalog, Failure, FailureKind, Plan, Seed, Span, Violation};
+use reprise_plan::{Action, Catalog, Chance, Failure, FailureKind, Plan, Seed, Span, Violation};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A correct toy, but for the failures that a function gives it.
@@ -86,6 +86,21 @@ fn failures_that_nothing_tells_from_the_bug_are_never_set_aside() {
     let new = failing(|plan| has(plan, Action::BitRot).then(stale));
     let seeds = (0..20).map(|luck| short(luck, &[Action::BitRot])).collect();
     assert_eq!(compare(&old, &new, seeds).verdict, Verdict::Inconclusive);
+}
+
+#[test]
+fn a_recorded_failure_is_not_excused_for_missing_a_probe_of_the_plans_fault() {
+    let old = failing(|_| Some(stale()));
+    let crash = vec![fault(5, 0, Action::Crash), fault(5, 1, Action::Crash)];
+    let faults = [crash, vec![fault(5, 2, Action::Crash)]].concat();
+    let (plan, recorded) = (Plan { faults, ..short(1, &[]) }, short(2, &[Action::BitRot]));
+    for (is_partial, verdict) in [(true, Verdict::Inconclusive), (false, Verdict::Fixed)] {
+        let new = failing(|plan| (is_partial && has(plan, Action::BitRot)).then(stale));
+        let seeds = Seeds { recorded: [recorded.clone()].into_iter(), fresh: std::iter::empty() };
+        let seen = verify(Some(&old), &new, &plan, None, 500, seeds).unwrap();
+        assert_eq!(seen.verdict, verdict);
+        assert_eq!(seen.counterexample.map(|it| it.plan), is_partial.then(|| recorded.clone()));
+    }
 }
 
 #[test]
@@ -250,4 +265,37 @@ fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes(
     };
     assert!(matches!(examine(&[0]), Likeness::Same(_)));
     assert!(matches!(examine(&[1, 2]), Likeness::Other(_, why) if why.contains("failover")));
+}
+
+/// A build in which a `buggify!` site forces a failover, as a crash of node 0 does.
+struct Buggified<O>(O);
+
+impl<O: Oracle> Oracle for Buggified<O> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut crashing = plan.clone();
+        let sites =
+            crashing.faults.iter_mut().filter(|it| matches!(it.action, Action::Buggify { .. }));
+        sites.for_each(|it| it.action = Action::Crash);
+        Ok(Run { failure: self.0.run(plan)?.failure, ..self.0.run(&crashing)? })
+    }
+}
+
+#[test]
+#[should_panic(expected = "the second bug is Undecided")]
+fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
+    let site = Action::Buggify { site: "step_down".into(), per_million: Chance(1_000_000) };
+    let with = |action| Plan { faults: vec![fault(5, 0, action)], ..short(1, &[]) };
+    let known = with(Action::Crash);
+    let oracle = Buggified(failing(|plan| {
+        let mut on_leader = plan.faults.iter().filter(|it| it.target == known.faults[0].target);
+        (on_leader.any(|it| it.action == Action::Crash) || has(plan, site.clone())).then(stale)
+    }));
+    let bug = KnownBug::learn(&oracle, &analyse(&oracle, &known).unwrap()).unwrap();
+    let case = (&with(site.clone()), &FailureType::of(&stale()));
+    let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap();
+    assert!(matches!(likeness, Likeness::Other(..)), "the second bug is {likeness:?}");
 }

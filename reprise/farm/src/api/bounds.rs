@@ -90,10 +90,7 @@ impl Submission {
     pub fn shorten_samples(&mut self) {
         let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
         while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
-            for task in self.rechecks.iter_mut().filter(|it| has_any(it)) {
-                task.sample.iter_mut().for_each(|it| it.failures.truncate(it.failures.len() / 2));
-                task.sample.retain(|it| !it.failures.is_empty());
-            }
+            self.rechecks.iter_mut().filter(|it| has_any(it)).for_each(RecheckTask::halve_sample);
         }
     }
 
@@ -130,7 +127,7 @@ impl Source {
             (7..=64).contains(&it.len()) && it.bytes().all(|it| it.is_ascii_hexdigit())
         };
         let named = self.parents.keys().chain(self.parents.values().flatten());
-        let are_hashes = named.chain([&self.commit.id]).all(is_hash);
+        let are_hashes = named.chain([&self.commit.id]).chain(&self.tip).all(is_hash);
         require(are_hashes, "a commit's ID must be 7 to 64 hexadecimal digits")?;
         require((0..1 << 50).contains(&self.commit.time), "a commit's time is out of range")?;
         require(

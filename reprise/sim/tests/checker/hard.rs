@@ -35,3 +35,13 @@ fn an_order_is_found_among_many_writes_that_nobody_saw() {
     answer(&mut history, Ask::Swap { key: 0, old: 1, new: 99 }, &[0]);
     assert!(!matches!(check(&history, 400_000), Verdict::Violated(_)));
 }
+
+#[test]
+#[should_panic(expected = "it was not proved")]
+fn known_issue_a_wrong_counter_is_proved_among_sixty_increments_of_unknown_outcome() {
+    let mut history = History::new(Bank);
+    (1..=60).for_each(|amount| _ = history.call(Ask::Add(0, 2 * amount)));
+    answer(&mut history, Ask::Get(vec![0]), &[1_001]);
+    let verdict = check(&history, reprise::linearizability::DEFAULT_BUDGET);
+    assert!(matches!(verdict, Verdict::Violated(_)), "it was not proved");
+}

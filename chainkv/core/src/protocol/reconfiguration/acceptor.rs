@@ -74,6 +74,7 @@ impl Protocol {
             return;
         }
         self.processes.merge(processes);
+        self.reconfiguration.has_confirmed_fork = forks;
         quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
         if forks {
             // This process may never hear whether the new lineage began. With its vote, the absent

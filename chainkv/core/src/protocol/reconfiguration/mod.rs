@@ -32,6 +32,8 @@ pub(super) struct Reconfiguration {
     /// Until when it leaves proposing to others, having kept them waiting.
     rests_until: Option<Instant>,
     force: Option<Force>,
+    /// Whether only an order made a quorum of those that the last CONFIRM named.
+    has_confirmed_fork: bool,
 }
 
 impl Reconfiguration {
@@ -46,6 +48,14 @@ impl Reconfiguration {
 
     pub(super) fn is_forcing(&self) -> bool {
         self.force.is_some()
+    }
+
+    /// Whether the chain change that [`Reconfiguration::need`] is for may lack committed entries.
+    pub(super) fn is_forking(&self) -> bool {
+        match self.pending_reply {
+            Some(PendingReply::Join { .. }) => self.has_confirmed_fork,
+            _ => self.proposal.as_ref().is_some_and(|it| it.forks),
+        }
     }
 
     /// Whether others have been asked to seal for this node's proposal.
@@ -266,7 +276,8 @@ impl Protocol {
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
         let yields = yields || self.health.should_step_aside(now);
         let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
-        let is_fit = !yields && !rests && (self.membership.is_some() || self.is_close(now));
+        let holds_back = (yields || rests) && !self.health.is_unled();
+        let is_fit = !holds_back && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)
     }
@@ -297,6 +308,10 @@ impl Protocol {
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.
     fn is_close(&self, now: Instant) -> bool {
+        if self.status(now).cannot_copy() {
+            let last = self.store.log.last();
+            return self.health.peers.reachable(now).all(|(_, peer)| peer.last_position <= last);
+        }
         let reach = self.store.log.last().index + self.settings.join_lag_entries;
         self.catch_up.is_caught_up(&self.store, &self.health, now)
             || self.health.peers.reachable(now).all(|(_, peer)| peer.last_position.index <= reach)

@@ -12,6 +12,7 @@
 
 mod blame;
 mod comparison;
+pub(super) mod deleted_check;
 mod duel;
 mod extended;
 mod lenient;
@@ -48,7 +49,7 @@ pub struct Verification {
     pub verdict: Verdict,
     /// Whether it is known which bug is in question. If not, none can be shown to be fixed.
     pub is_identified: bool,
-    /// The property that the bug breaks, if the new build no longer checks it.
+    /// The property or assertion that the bug breaks, if the new build no longer checks it.
     pub unchecked_property: Option<String>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
@@ -122,6 +123,8 @@ pub enum Source {
     NewFailure,
     /// A recorded failure, if another bug keeps it from running to its end.
     CutShort,
+    /// A recorded failure, if it still fails and only a probe tells that from the bug in question.
+    Recorded,
     /// Any of these, if it fails only because it has more than the new build's profile allows.
     OutsideProfile,
 }
