@@ -447,6 +447,7 @@ impl Protocol {
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);
                 self.catch_up.snapshot.written(io, Incoming::default());
+                self.keep_room_for_log(io);
             }
         }
         Ok(())

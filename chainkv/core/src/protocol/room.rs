@@ -85,11 +85,8 @@ impl Protocol {
             self.room = ticks.checked_sub(1).map_or(Room::Enough, Room::Awaited);
             self.catch_up.snapshot.lender_failed_for = 0;
         }
-        if self.lacks_room() && self.log_room != LogRoom::Trying && self.is_copy_needed() {
-            job::spawn_io(io.host, |host| {
-                storage::remove_set_aside(&*host.disk(), host);
-                JobOutput::FreeSpace(host.disk().free_bytes())
-            });
+        if self.lacks_room() && self.log_room != LogRoom::Trying {
+            self.remove_set_aside(io, None);
         }
         if self.log_room != LogRoom::Lacking {
             return;
@@ -101,6 +98,28 @@ impl Protocol {
         } else {
             self.catch_up.stop();
             self.catch_up.snapshot.discard(io);
+        }
+    }
+
+    /// A member whose log finds the disk full must exit. So if a snapshot has only just fitted beside
+    /// the damaged files that it replaces, they go before the node joins.
+    pub(super) fn keep_room_for_log(&self, io: &mut Io<'_>) {
+        let wanted = self.settings.checkpoint_bytes + self.settings.segment_bytes;
+        // The last measurement may be older than the snapshot.
+        if self.store.free_space.bytes.is_some_and(|it| it < wanted + self.store.state_bytes()) {
+            self.remove_set_aside(io, Some(wanted));
+        }
+    }
+
+    /// Removes the damaged files if a chain needs this node's copy, unless the disk has `enough` room.
+    fn remove_set_aside(&self, io: &mut Io<'_>, enough: Option<u64>) {
+        if self.is_copy_needed() {
+            job::spawn_io(io.host, move |host| {
+                if enough.is_none_or(|min| host.disk().free_bytes().is_some_and(|it| it < min)) {
+                    storage::remove_set_aside(&*host.disk(), host);
+                }
+                JobOutput::FreeSpace(host.disk().free_bytes())
+            });
         }
     }
 
