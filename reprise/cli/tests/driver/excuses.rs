@@ -246,7 +246,7 @@ fn deleting_the_assert_that_panicked_is_no_fix() {
 #[test]
 fn a_crash_has_the_probes_that_its_handler_reached_after_its_process_had_ended() {
     let workdir = Workdir::new();
-    let mut runner = runner(&workdir, "late", &["# aborts once it has exited"]);
+    let mut runner = runner(&workdir, "late", &["# follows a bad pointer once it has exited"]);
     let (catalog, run) = (runner.catalog().unwrap(), runner.run(&Input::seed(Seed(0), None)));
     let [probe] = run.unwrap().probes_at_death.unwrap()[..] else { panic!("not one probe") };
     assert_eq!(catalog.probes[probe].name, "lottery.restarted");
