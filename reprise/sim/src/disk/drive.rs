@@ -396,6 +396,9 @@ impl Drive {
         now: u64,
     ) -> Result<(), DiskError> {
         self.fail_once(|it| &mut it.failing_write, "a write failed")?;
+        if bytes.is_empty() {
+            return Ok(());
+        }
         let range = extent(offset, bytes.len() as u64)?;
         let room = self.make_room_in(ino, range.clone(), now);
         if room.is_err() {
@@ -416,6 +419,9 @@ impl Drive {
         now: u64,
     ) -> Result<usize, DiskError> {
         self.fail_once(|it| &mut it.failing_write, "a write failed")?;
+        if bytes.is_empty() {
+            return Ok(0);
+        }
         let range = extent(offset, bytes.len() as u64)?;
         let mut count = self.view().inode(ino).space.writable(range.clone());
         if count < bytes.len() {

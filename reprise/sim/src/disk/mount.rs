@@ -366,7 +366,9 @@ impl File for Handle {
             content.add(self.key ^ offset);
             drive.fail_once(|it| &mut it.failing_read, "a read failed")?;
             let cache = drive.view().inode(self.ino).cache();
-            if offset.saturating_add(len) > cache.len() as u64 {
+            if len == 0 {
+                return Ok(());
+            } else if offset.saturating_add(len) > cache.len() as u64 {
                 return Err(DiskError::PastEnd);
             }
             cache.read(offset as usize, buffer);
