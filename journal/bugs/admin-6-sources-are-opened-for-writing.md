@@ -15,4 +15,4 @@ Each took the exclusive lock, and only some went on to open files for reading.
 `commands_that_only_read_a_folder_share_it`. The read-only mount was tried by its script.
 
 ## Cost, and what is left
-`--since` still opens the tables that it has linked for writing, so a user other than root needs write permission on the earlier backup's files.
+`--since` needed [another fix](backup-needs-a-writable-earlier-one.md).

@@ -591,6 +591,22 @@ fn commands_that_only_read_a_folder_share_it() {
 }
 
 #[test]
+fn a_backup_builds_on_one_that_is_write_protected() {
+    let mut nodes = Nodes::with_one_stopped();
+    assert_success(&nodes.run("backup", "earlier"));
+    assert!(nodes.files("earlier").any(|path| path.to_string_lossy().contains("/table.")));
+    for file in nodes.files("earlier") {
+        fs::set_permissions(file, std::os::unix::fs::PermissionsExt::from_mode(0o400)).unwrap();
+    }
+    // Root heeds permissions once it has given up its capabilities.
+    let mut backup = std::process::Command::new("setpriv");
+    backup.args(rustix::process::geteuid().is_root().then_some("--bounding-set=-all"));
+    backup.arg(chainkv().get_program()).args(["backup", "--since"]);
+    assert_success(&feed(backup.args(["earlier", "2.toml", "copy"].map(|it| nodes.path(it))), ""));
+    nodes.restore_and_find(0);
+}
+
+#[test]
 fn the_status_of_one_node_does_not_deny_its_chain() {
     let nodes = Nodes::serving("");
     let status = || feed(chainkv().args(["status", &format!("127.0.0.1:{}", nodes.port)]), "");

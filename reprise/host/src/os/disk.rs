@@ -55,14 +55,18 @@ impl Directory {
 
     fn open_file(&self, name: &str, flags: OFlag) -> Result<Arc<dyn File>, DiskError> {
         check_file_name(name)?;
-        let flags = flags | self.access | OFlag::O_CLOEXEC;
+        let (mut flags, mut writable) = (flags | self.access | OFlag::O_CLOEXEC, Ok(()));
         let file = loop {
             match openat(&self.handle, name, flags, Mode::S_IRUSR | Mode::S_IWUSR) {
                 Err(Errno::EINTR) => {}
+                // Callers do not say whether they will write, so only their writes are refused.
+                Err(Errno::EACCES) if flags.contains(OFlag::O_RDWR) => {
+                    (flags, writable) = (flags - OFlag::O_RDWR, Err(disk_error(Errno::EACCES)));
+                }
                 opened => break opened.map_err(disk_error)?.into(),
             }
         };
-        Ok(Arc::new(RealFile { file, synced: Mutex::new(Ok(())) }))
+        Ok(Arc::new(RealFile { file, writable, synced: Mutex::new(Ok(())) }))
     }
 
     fn is_folder(&self, entry: &Entry) -> bool {
@@ -145,6 +149,7 @@ impl Disk for Directory {
 
 struct RealFile {
     file: fs::File,
+    writable: Result<(), DiskError>,
     /// Linux reports a failed writeback to only one of the syncs that it concerns. So they take
     /// turns, and once one has failed, so do the rest.
     synced: Mutex<Result<(), DiskError>>,
@@ -160,10 +165,12 @@ impl File for RealFile {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        self.writable.clone()?;
         self.file.write_all_at(bytes, offset).map_err(disk_error)
     }
 
     fn resize(&self, size: u64) -> Result<(), DiskError> {
+        self.writable.clone()?;
         let old_size = self.size()?;
         if size > old_size {
             match rustix::fs::fallocate(
@@ -174,7 +181,11 @@ impl File for RealFile {
             ) {
                 // Such a file system cannot promise room in any way.
                 Ok(()) | Err(rustix::io::Errno::OPNOTSUPP) => {}
-                Err(error) => return Err(disk_error(error)),
+                Err(error) => {
+                    // ext4 keeps the blocks that it did find, until the file is cut.
+                    self.file.set_len(self.size()?).map_err(disk_error)?;
+                    return Err(disk_error(error));
+                }
             }
         }
         self.file.set_len(size).map_err(disk_error)
@@ -205,6 +216,26 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         Directory::lock(folder.path()).unwrap().create("log").unwrap().resize(1 << 20).unwrap();
         assert!(folder.path().join("log").metadata().unwrap().blocks() * 512 >= 1 << 20);
+    }
+
+    #[test]
+    fn a_resize_that_does_not_fit_takes_no_room_on_ext4() {
+        use std::process::{Command, Stdio};
+        let folder = tempfile::tempdir().unwrap();
+        // The mount lasts until the shell's input ends.
+        let script =
+            "mkdir disk; /usr/sbin/mkfs.ext4 -q image 16M >&2; mount image disk; echo; cat";
+        let mut shell = Command::new("unshare");
+        shell.args(["--mount", "sh", "-ec", script]).current_dir(&folder);
+        let mut shell = shell.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        io::Read::read_exact(shell.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+
+        let disk = Directory::lock(format!("/proc/{}/cwd/disk", shell.id()).as_ref()).unwrap();
+        let (file, room) = (disk.create("log").unwrap(), disk.free_bytes().unwrap());
+        assert_eq!(file.resize(32 << 20), Err(DiskError::Full));
+        file.sync().unwrap();
+        assert!(disk.free_bytes().unwrap() > room / 2);
+        shell.wait().unwrap();
     }
 
     #[test]
