@@ -24,12 +24,16 @@ pub(crate) struct Streams {
     open: BTreeMap<NodeId, Stream>,
     /// Whether this is the backup's side, which sends in no other way.
     is_backup: bool,
+    /// How many times one has been opened or heard.
+    events: u64,
 }
 
 struct Stream {
     conn: ConnId,
     /// The beginning of a message.
     input: Vec<u8>,
+    /// The number of its latest event.
+    heard: u64,
 }
 
 impl Streams {
@@ -52,15 +56,18 @@ impl Streams {
     }
 
     /// The number for a new connection of a backup of `node`. An older one may be that of another
-    /// backup, so it is replaced only if no number is free.
+    /// backup, so it is replaced only if no number is free, and no other has been silent for longer.
     pub(crate) fn number_for(&self, node: NodeId) -> NodeId {
-        let mut numbers = [node].into_iter().chain(all_nodes()).map(backup_of);
-        numbers.find(|&party| !self.is_open(party)).unwrap_or(backup_of(node))
+        let numbers = [node].into_iter().chain(all_nodes()).map(backup_of);
+        let heard = |party: &NodeId| self.open.get(party).map(|stream| stream.heard);
+        numbers.min_by_key(heard).expect("there are some")
     }
 
     /// A party uses only its newest connection. The end of an older one may never be reported.
     pub(crate) fn opened(&mut self, host: &mut dyn Host, party: NodeId, conn: ConnId) {
-        if let Some(older) = self.open.insert(party, Stream { conn, input: Vec::new() }) {
+        self.events += 1;
+        let stream = Stream { conn, input: Vec::new(), heard: self.events };
+        if let Some(older) = self.open.insert(party, stream) {
             host.close(older.conn);
         }
     }
@@ -79,7 +86,9 @@ impl Streams {
 
     /// Gives the messages that these bytes complete.
     pub(crate) fn received(&mut self, party: NodeId, bytes: &[u8]) -> Vec<Vec<u8>> {
-        let input = &mut self.open.get_mut(&party).expect("it was looked up").input;
+        let Stream { input, heard, .. } = self.open.get_mut(&party).expect("it was looked up");
+        self.events += 1;
+        *heard = self.events;
         input.extend_from_slice(bytes);
         let (mut messages, mut rest) = (Vec::new(), &input[..]);
         while let Some((length, after)) = rest.split_first_chunk() {

@@ -50,6 +50,16 @@ fn five_backups_for_one_node_do_not_cut_each_other_off() {
     assert_eq!(backups.map(|conn| rig.is_closed(conn)), [true, false, false, false, false]);
 }
 
+#[test]
+fn backups_that_have_vanished_make_no_others_cut_each_other_off() {
+    let mut rig = Rig::serving(Settings::default());
+    let backups = [(); 7].map(|()| rig.connect_as(Some(NodeId(2))));
+    rig.send(backups[2], &[0]);
+    rig.connect_as(Some(NodeId(2)));
+    let closed = Vec::from_iter((0..7).filter(|&it| rig.is_closed(backups[it])));
+    assert_eq!(closed, [0, 1, 3]);
+}
+
 const MEBIBYTE: usize = 1 << 20;
 
 /// Asks for sixteen chunks of a mebibyte, and tells how many come at once.
