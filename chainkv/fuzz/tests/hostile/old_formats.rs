@@ -434,3 +434,13 @@ fn batch_offsets() -> Vec<usize> {
     let next = |&at: &usize| Some(at + 16 + length(at)).filter(|&next| next < log.len());
     std::iter::successors(Some(0), next).collect()
 }
+
+/// Nothing in a killed node's directory of format 1 says where its log ended.
+#[test]
+#[should_panic(expected = "the lost writes are not noticed")]
+fn known_issue_a_killed_nodes_log_that_is_cut_between_batches_is_converted() {
+    let (mut files, offsets) = (FORMAT_1[0].clone(), batch_offsets());
+    let whole = end_of(&files).unwrap();
+    last_log(&mut files).truncate(offsets[offsets.len() - 2]);
+    assert!(!end_of(&files).is_ok_and(|end| end < whole), "the lost writes are not noticed");
+}

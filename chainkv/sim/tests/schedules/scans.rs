@@ -114,6 +114,27 @@ fn a_count_does_not_begin_again_with_all_the_unsaved_keys() {
 }
 
 #[test]
+#[should_panic(expected = "-UNAVAILABLE")]
+fn known_issue_a_later_count_times_out_after_a_burst_of_writes_to_cold_keys() {
+    let mut lab = with_cold_keys(4_000, Settings::default());
+    assert!(lab.persist(0, "DBSIZE").is_some_and(|it| it == ":4000"));
+    set_all(&mut lab, 4_000, "new");
+    assert_eq!(lab.ask(0, "DBSIZE"), ":4000");
+}
+
+#[test]
+fn a_count_that_was_given_up_begins_again_and_is_exact() {
+    let mut lab = with_cold_keys(4_000, Settings { checkpoint_keys: 400, ..Settings::default() });
+    assert_eq!(lab.persist(0, "DBSIZE").as_deref(), Some(":4000"));
+    // Each checkpoint's keys take far longer to look up than to write.
+    for round in 0..4 {
+        set_all(&mut lab, 4_000 + 500 * round, "new");
+        assert_eq!(lab.persist(0, "DEL 00007").as_deref(), Some(":1"));
+    }
+    assert_eq!(lab.persist(0, "DBSIZE").as_deref(), Some(":5499"));
+}
+
+#[test]
 fn a_cold_read_that_outlasts_many_checkpoints_ends_and_has_what_they_saved() {
     let mut lab =
         with_cold_keys(1_000, Settings { checkpoint_bytes: 1 << 10, ..Settings::default() });

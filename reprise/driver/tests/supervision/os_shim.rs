@@ -181,3 +181,18 @@ fn a_lazy_table_does_not_change_the_order_of_later_hash_maps() {
 fn one_handler_may_print_2_mb() {
     assert_eq!(failure_of(&mut Runner::new(&ANSWERED), "print_2_mb"), None);
 }
+
+#[test]
+#[should_panic(expected = "a dead node is blamed")]
+fn known_issue_a_bad_access_after_a_node_exits_is_a_finding() {
+    let mut runner = runner(&ANSWERED);
+    let mut property = |switch| failure_of(&mut runner, switch).map(|it| it.property);
+    assert_eq!(property("crash_after_exit"), property("panic_after_exit"), "a dead node is blamed");
+}
+
+#[test]
+#[should_panic(expected = "a constant table is called a leak")]
+fn known_issue_a_table_in_a_thread_local_changes_the_order_of_later_hash_maps() {
+    let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_local_table");
+    assert_eq!(failure, None, "a constant table is called a leak");
+}
