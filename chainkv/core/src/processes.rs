@@ -12,6 +12,9 @@
 //! learns of the replacement. Two entries suffice, since one of them is not the process in
 //! question. One would not: a CONFIRM that names the old process, for a chain that never starts,
 //! would hide the new one.
+//!
+//! A CONFIRM that begins a lineage names only places. It makes no voter in the old lineage, and the
+//! new one has no earlier voter to replace.
 
 use crate::codec::layout;
 use crate::{Epoch, Member, NODES};

@@ -7,8 +7,12 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
+use crate::storage::Store;
+use crate::{
+    CheckEvent, Epoch, Lineage, LineageId, Message, NODES, Position, Processes, Slowness, Status,
+};
 use alloc::format;
+use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
 /// By this many ticks after its boot, a node has heard every peer that it can.
@@ -24,6 +28,15 @@ pub(super) struct Lineages {
     heard: [Option<(Status, Instant)>; NODES],
     /// The tick after which this node last changed its lineage, and how often it did.
     changes: (u64, u32),
+    /// The [`Lineage::ancestry`] of this node's lineage.
+    ancestry: Vec<LineageId>,
+}
+
+impl Lineages {
+    pub(super) fn new(store: &Store) -> Lineages {
+        let ancestry = store.log.lineage().ancestry(&store.config.ended_lineages);
+        Lineages { ancestry, ..Lineages::default() }
+    }
 }
 
 /// How good a lineage's claim on a blank disk is. The fields are in order of importance.
@@ -46,8 +59,22 @@ impl Protocol {
 
     /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
     pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
-        let ancestors = self.lineage().ancestors.iter().map(|it| it.id);
-        self.voted_in.map(|_| ancestors.filter(|&id| id != LineageId::default()))
+        self.voted_in.map(|_| self.lineages.ancestry.iter().copied())
+    }
+
+    /// Sends a heartbeat to each peer, in which the lineage names the peer's own if it descends from that.
+    pub(super) fn announce(&self, io: &mut Io<'_>, status: Status) {
+        let remote_ancestor = |node: NodeId| {
+            let theirs = &self.lineages.heard[node.index()].as_ref()?.0.lineage;
+            let is_ancestor = self.lineages.ancestry.contains(&theirs.id);
+            (is_ancestor && !status.lineage.descends_from(theirs)).then_some((node, theirs.id))
+        };
+        let others = all_nodes().filter(|&node| remote_ancestor(node).is_none());
+        io.send_to_peers(others, &Message::Heartbeat(status));
+        for (node, id) in all_nodes().filter_map(remote_ancestor) {
+            let lineage = status.lineage.naming(id);
+            io.send_to_peers([node], &Message::Heartbeat(Status { lineage, ..status }));
+        }
     }
 
     pub(super) fn lacks_recovery(&self) -> bool {
@@ -293,9 +320,13 @@ impl Protocol {
     /// The log takes the lineage to the disk no later than any entry of it.
     pub(super) fn enter_lineage(&mut self, io: &mut Io<'_>, lineage: Lineage) {
         info!(io.host, "going on in lineage {}, after {}", lineage.id, self.lineage().id);
+        let known = [&self.lineages.ancestry, &self.store.config.ended_lineages];
+        let [remembered, stored] = known.map(|earlier| lineage.ancestry(earlier));
+        self.lineages.ancestry = core::cmp::max_by_key(remembered, stored, Vec::len);
         self.store.log.set_lineage(lineage);
         io.outbox.lineage = lineage.id;
         (self.voted_in, self.keep) = (None, None);
+        self.emptied_for = None;
         let (tick, earlier) = self.lineages.changes;
         let changes = if tick == self.ticks { earlier + 1 } else { 1 };
         self.lineages.changes = (self.ticks, changes);

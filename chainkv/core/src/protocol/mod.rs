@@ -28,13 +28,14 @@ pub use report::Role;
 pub(crate) use timeouts::TICK;
 pub use waits::Wait;
 
-use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::storage::{Incoming, Store};
-use crate::{Epoch, Member, Message, Processes, RequestId, Route, Settings, Status};
+use crate::{
+    Entry, Epoch, Member, Message, Position, Processes, RequestId, Route, Settings, Status,
+};
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use dear_reads::DearReads;
 use health::{Health, Sample, Verdict};
@@ -69,6 +70,8 @@ pub(crate) struct Protocol {
     catch_up: CatchUp,
     room: Room,
     log_room: LogRoom,
+    /// The snapshot for whose sake this process has emptied a used disk, in its present lineage.
+    emptied_for: Option<Position>,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -101,10 +104,11 @@ impl Protocol {
             catch_up: CatchUp::new(io, &mut store),
             room: Room::default(),
             log_room: LogRoom::Enough,
+            emptied_for: None,
+            lineages: Lineages::new(&store),
             store,
             voted_in: None,
             processes,
-            lineages: Lineages::default(),
             keep: None,
             membership: None,
             renewed_at: io.host.now(),
@@ -155,10 +159,12 @@ impl Protocol {
                 let fetched = Fetched { after, entries, last_position, committed };
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
-                if self.may_take_entries(io, from, &fetched)?
+                let end = Entry::end_of(&fetched.entries, after);
+                if self.copy_limit().is_none_or(|limit| end <= limit)
+                    && self.may_take_entries(io, from, &fetched)?
                     && self.catch_up.on_fetched(io, &mut self.store, need, from, fetched)
                 {
-                    self.reconfiguration.copy_advanced(io, None);
+                    self.copied_from(io, from);
                 }
             }
             Message::SnapshotOffer { snapshot } => {
@@ -174,7 +180,7 @@ impl Protocol {
             Message::SnapshotChunk { .. } | Message::SnapshotLent { .. } => {
                 if let Some(bytes) = self.catch_up.snapshot.download.receive(io, from, message) {
                     self.catch_up.lender_answered(io, &self.health, from, bytes);
-                    self.reconfiguration.copy_advanced(io, None);
+                    self.copied_from(io, from);
                 }
             }
             Message::SnapshotKeep { after } => self.sender.on_keep(&self.store, from, after),
@@ -326,7 +332,7 @@ impl Protocol {
     fn time_a_read(&mut self, io: &mut Io<'_>, now: Instant) {
         if self.health.reads.start(now) {
             sometimes!(io.host, "health.times_a_read");
-            self.store.probe_disk(io.host);
+            self.store.probe_disk(io.host, self.health.reads.is_first_of_tick());
         }
     }
 
@@ -484,6 +490,9 @@ impl Protocol {
             _ if matches!(self.room, Room::Awaited(_)) => Need::Awaited(None),
             Need::Best if matches!(self.room, Room::Lacking) => Need::Awaited(None),
             Need::Best if self.preserves_backup() => Need::Awaited(None),
+            Need::Best if self.copy_limit().is_some_and(|it| it <= self.store.log.last()) => {
+                Need::Awaited(None)
+            }
             need => need,
         }
     }
@@ -535,12 +544,12 @@ impl Protocol {
 
     fn heartbeat(&mut self, io: &mut Io<'_>) {
         let status = self.status(io.host.now());
-        io.send_to_peers(all_nodes(), &Message::Heartbeat(status));
+        self.announce(io, status);
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
         let now = io.host.now();
-        self.health.peers.record(from, status, now);
+        self.health.hear(from, status, now);
         if status.accuses(from, self.me.node) && self.health.slow().is_none() {
             self.health.answer_accusation(now);
             if self.health.slow().is_some() {

@@ -136,13 +136,17 @@ impl Protocol {
     }
 
     pub(super) fn advance_room(&mut self, io: &mut Io<'_>) {
+        self.count_refilled_disk();
         match self.room {
             // The copy is tried again first, since somebody may have made room.
             Room::Lacking if self.is_copy_needed() => self.room = Room::Enough,
             Room::Making(_, Some(_)) if self.store.can_install() => {
-                let is_outdated = self.outdated_by().is_some();
+                let snapshot = self.outdated_by();
                 let Room::Making(_, Some(empty)) = core::mem::take(&mut self.room) else { return };
-                if is_outdated {
+                if snapshot.is_some() {
+                    if !self.store.log.is_blank() && !self.store.is_restored {
+                        self.emptied_for = snapshot;
+                    }
                     self.catch_up.stop();
                     self.store.delete_outdated(io.host, *empty);
                 } else {
@@ -150,6 +154,15 @@ impl Protocol {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Once that snapshot is durable, the disk is just what it would be if both copies had fitted.
+    fn count_refilled_disk(&mut self) {
+        let store = &mut self.store;
+        let is_installed = |it: &mut Position| store.log.is_settled() && store.checkpoint() >= *it;
+        if self.emptied_for.take_if(is_installed).is_some() {
+            store.log.clear_blank();
         }
     }
 

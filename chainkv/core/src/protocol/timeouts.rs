@@ -30,6 +30,9 @@ pub(super) const PROBATION: Span = Span::secs(2);
 pub(super) const PROBATION_MAX: Span = Span::secs(16);
 pub(super) const RELAPSE: Span = Span::secs(60);
 
+/// The same for a node that keeps crashing. It has no vote until it has rejoined, so this is shorter.
+pub(super) const CRASH_PROBATION_MAX: Span = Span::secs(8);
+
 /// How long a node reports its longest checkpoint step. Members checkpoint at the same entries, so
 /// this need only outlast the slowest member's checkpoint.
 pub(super) const CHECKPOINT_MEMORY: Span = Span::secs(30);

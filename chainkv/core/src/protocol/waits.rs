@@ -65,7 +65,7 @@ impl Protocol {
             return None;
         } else if let Some((_, member)) = nodes().find(|(_, it)| it.is_serving()) {
             return about(Wait::Split, rivals_of(member));
-        } else if self.sees_quorum(now) || nodes().any(|(_, it)| it.healthy || it.proposing) {
+        } else if self.sees_quorum(now) || nodes().any(|(_, it)| is_forming_chain(it)) {
             return None;
         }
         // A node lists only the peers of its own lineage as heard.
@@ -92,4 +92,10 @@ impl Protocol {
         .into_iter()
         .find_map(|(wait, nodes)| about(wait, nodes))
     }
+}
+
+/// A node that has an order proposes until that lapses, even if the processes that it names are gone.
+/// Once they have all answered, it copies their best log, or is the new chain's head.
+fn is_forming_chain(node: &Status) -> bool {
+    node.healthy || (node.proposing && (!node.forcing || node.copy_rate > 0))
 }

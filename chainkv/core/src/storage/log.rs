@@ -321,6 +321,11 @@ impl Log {
         self.segments.range(after, self.durable, limit)
     }
 
+    /// About how many bytes of durable entries follow index `after`.
+    pub(super) fn bytes_after(&self, after: u64) -> u64 {
+        if after < self.durable { self.segments.bytes_after(after) } else { 0 }
+    }
+
     /// The files that a boot needs, beside a checkpoint at this index.
     pub(super) fn files_after(&self, checkpoint: u64) -> LogFiles {
         self.segments.files_after(checkpoint)

@@ -204,6 +204,15 @@ impl Store {
         self.committed = self.committed.max(index);
     }
 
+    /// About how much a peer must copy if its log ends at index `held`.
+    pub(crate) fn bytes_to_copy(&self, held: u64) -> u64 {
+        if held >= self.log.base().index {
+            self.log.bytes_after(held)
+        } else {
+            self.state_bytes() + self.log.bytes_after(self.checkpoint.index)
+        }
+    }
+
     /// Whether this node's own data already leads to the committed position `snapshot`.
     pub(crate) fn reaches(&self, snapshot: Position) -> bool {
         snapshot.index <= self.committed || self.log.contains(snapshot)

@@ -2,7 +2,7 @@
 //!
 //! The process keeps its vote. It has lost nothing that a quorum relies on, since every member of the
 //! newest chain holds all that is committed, and this log did not reach the snapshot. The disk becomes
-//! blank: were that chain's disks lost, it must not help an earlier state to a quorum of all five.
+//! blank until it has that: were that chain's disks lost, it must not help an earlier state to a quorum.
 //! A process that must exit leaves a mark, and the next deletes the data.
 
 use super::directory::{self, OUTDATED};

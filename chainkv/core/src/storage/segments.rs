@@ -233,6 +233,12 @@ impl Segments {
         LogRange { after, limit, batches }
     }
 
+    /// The size of the durable batches that hold the entries after index `after`.
+    pub(super) fn bytes_after(&self, after: u64) -> u64 {
+        let later = self.places.partition_point(|place| place.after.index <= after);
+        self.places.range(later.saturating_sub(1)..).map(|place| place.size as u64).sum()
+    }
+
     /// The segments without which a boot cannot go on from a checkpoint at this index.
     pub(super) fn files_after(&self, checkpoint: u64) -> LogFiles {
         let later = self.places.partition_point(|place| place.after.index <= checkpoint);

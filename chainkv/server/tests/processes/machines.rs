@@ -53,6 +53,25 @@ fn absent_machines_and_an_emptied_survivor_do_not_undo_a_recovery() {
     assert_eq!(read(port + 3, "GET key"), "acknowledged");
 }
 
+/// A lineage names only eight ancestors.
+#[test]
+fn a_disk_that_missed_ten_recoveries_rejoins() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    drop(founded(&folder, port));
+    let mut running = None;
+    for _ in 0..10 {
+        drop(running.take());
+        running = Some(start(&folder, port, [0, 1, 2, 3]));
+        assert!(on_ports("recover", port, "recover\n").status.success());
+    }
+    assert_eq!(read(port, "SET key late"), "OK");
+    let mut returning = Process(serve(folder.path(), "orders", 4, port).spawn().unwrap());
+    eventually("it exits to set its data aside", || returning.0.try_wait().unwrap().is_some());
+    let _restarted = start(&folder, port, [4]);
+    await_all_five(port);
+    assert_eq!(read(port + 4, "GET key"), "late");
+}
+
 /// The three that hang could form a chain of their own when they resume.
 #[test]
 fn two_empty_disks_and_an_image_do_not_replace_three_voters() {

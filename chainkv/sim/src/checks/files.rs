@@ -9,7 +9,7 @@ use super::excuses::has_fired;
 use crate::model::{Command, Condition};
 use chainkv_core::{Entry, NODES, Recovered, Settings, segment_number};
 use reprise::plan::{Action, Violation};
-use reprise::{FiredFault, NodeId, Span};
+use reprise::{NodeId, Span};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -24,6 +24,9 @@ const CHECKPOINTS_PER_SAMPLE: u64 = 3;
 /// number that the real host keeps from clients.
 const OPEN_FILES_MAX: usize = 32;
 
+/// A node looks at its free space every second, in a job.
+const ROOM_IS_SEEN_WITHIN: Span = Span::secs(3);
+
 pub struct Files {
     settings: Settings,
     processes: [Process; NODES],
@@ -33,7 +36,7 @@ pub struct Files {
 struct Process {
     /// Its last checkpoint, unless it has installed a snapshot since.
     checkpoint: Option<u64>,
-    /// The last index that it had synced when it last removed files.
+    /// The last index that it had synced when it last removed files, unless that was for lack of room.
     trimmed_at: Option<u64>,
     /// Its newest file at its first checkpoint.
     first_newest: Option<u64>,
@@ -50,7 +53,8 @@ impl Files {
     }
 
     pub fn trimmed(&mut self, view: &View<'_>, node: NodeId) {
-        self.processes[node.index()].trimmed_at = Some(view.logs.last_index(node));
+        self.processes[node.index()].trimmed_at =
+            (!may_see_little_room(view, node)).then(|| view.logs.last_index(node));
     }
 
     /// What the head has synced and the tail has not is certainly uncommitted. Every intact
@@ -152,15 +156,9 @@ impl Files {
         let trimmed_at = self.processes[node.index()].trimmed_at;
         let kept: u64 = view.logs.files(node).map(|file| file.end).sum();
         let limit = self.settings.log_retain_bytes;
-        // A node that sees its disk fill gives the log's room to the data.
-        let has_filled = |it: &FiredFault<'_>| {
-            matches!(it.action, Action::DiskFull | Action::DiskNearlyFull { .. })
-                && it.nodes.contains(&node)
-        };
         if trimmed_at.is_none_or(|then| then >= view.logs.last_index(node))
             || kept >= limit
             || has_fired(view.world, "log.retain_nothing", Span::ZERO)
-            || view.world.fired_faults().iter().any(has_filled)
         {
             return Ok(());
         }
@@ -185,6 +183,15 @@ impl Files {
         );
         Err(violation(node, "a checkpoint comes too late", summary))
     }
+}
+
+/// The log is promised to take at most half of the free space. Any other fault may delay the node's
+/// next look at that.
+fn may_see_little_room(view: &View<'_>, node: NodeId) -> bool {
+    let faults = view.world.fired_faults();
+    let own = || faults.iter().filter(|it| it.nodes.contains(&node));
+    own().any(|it| matches!(it.action, Action::DiskFull | Action::DiskNearlyFull { .. }))
+        && own().any(|it| view.world.now().saturating_sub(it.until) < ROOM_IS_SEEN_WITHIN)
 }
 
 fn check_open_files(view: &View<'_>, node: NodeId) -> Result<(), Violation> {

@@ -77,7 +77,7 @@ pub async fn recover_restored(terminal: Terminal, node: NodeId) -> bool {
         if survey.serving > 0 {
             return true;
         }
-        // After `UNKNOWN` the manual says to look at the status, which names no wait while an order stands.
+        // After `UNKNOWN` the manual says to look at the status, which names no wait while a chain forms.
         let waits = Vec::from_iter(survey.statuses.iter().flatten().filter_map(Status::wait));
         if is_in_doubt && waits.is_empty() {
             continue;

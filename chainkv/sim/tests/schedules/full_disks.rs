@@ -132,25 +132,34 @@ fn that_disk_counts_again_once_it_has_been_in_a_chain() {
     assert_nothing_is_lost(&mut lab);
 }
 
-/// The known issue audit-5.
-#[test]
-#[should_panic(expected = "no chain of")]
-fn that_disk_counts_again_once_it_holds_more_than_it_deleted() {
+/// Two other disks are lost once node 4 has its copy, and before it has rejoined.
+fn after_the_copy(restarts_meanwhile: bool) -> Lab {
     let mut lab = after_deletion();
+    if restarts_meanwhile {
+        lab.start(&[4]);
+    }
     lab.split(&[&ALL]);
     lab.until(|lab| lab.field(4, "checkpoint_index") != "0");
     lab.wipe(&[0, 1]);
     lab.start(&[0, 1, 2, 3]);
-    assert_nothing_is_lost(&mut lab);
+    lab
 }
 
 #[test]
-fn until_then_status_names_that_disk_and_one_order_ends_the_wait() {
-    let mut lab = after_deletion();
-    lab.split(&[&ALL]);
-    lab.until(|lab| lab.field(4, "checkpoint_index") != "0");
-    lab.wipe(&[0, 1]);
-    lab.start(&[0, 1, 2, 3]);
+fn that_disk_counts_again_once_it_holds_more_than_it_deleted() {
+    assert_nothing_is_lost(&mut after_the_copy(false));
+}
+
+/// The disk does not record that it was emptied, rather than wiped.
+#[test]
+#[should_panic(expected = "no chain of")]
+fn known_issue_that_disk_counts_again_though_its_node_restarted_during_the_copy() {
+    assert_nothing_is_lost(&mut after_the_copy(true));
+}
+
+#[test]
+fn status_then_names_that_disk_and_one_order_ends_the_wait() {
+    let mut lab = after_the_copy(true);
     assert_waits(&mut lab, &ALL, "blank_disks n0,n1,n4");
     lab.recover(&ALL);
     assert_nothing_is_lost(&mut lab);
@@ -356,6 +365,8 @@ fn with_three_deletions() -> (Lab, [Arc<Memory>; 2]) {
     lab.lose(|_, _, kind| kind == "seal");
     lab.start(&ALL);
     assert_eq!(lab.force(&ALL), "+OK");
+    // A proposer with no order would take only one of them.
+    assert_eq!(lab.ask(1, &lab.order(&ALL)), "+OK");
     // One of those three, as the proposer, would finish its own copy before the others began theirs.
     lab.lose(|from, _, kind| kind == "seal" && from >= 2);
     lab.until(|lab| (2..5).all(|it| lab.field(it, "last_index") == "0"));

@@ -112,8 +112,7 @@ fn one_gateway_whose_requests_are_lost_changes_no_chain_and_keeps_no_node_out() 
 }
 
 #[test]
-#[should_panic(expected = "no chain of [0, 1, 2, 3, 4] formed")]
-fn known_issue_nodes_stay_out_after_confirming_a_recovery_that_never_starts() {
+fn nodes_rejoin_after_confirming_a_recovery_that_never_starts() {
     for seed in 0..8 {
         let (mut lab, _) = serving(seed);
         let spare = lab.add_machine(2);
@@ -126,11 +125,11 @@ fn known_issue_nodes_stay_out_after_confirming_a_recovery_that_never_starts() {
         lab.wait(Span::secs(6));
         lab.until(|lab| [3, 4].iter().all(|&it| lab.field(it, "chain") != "none"));
         lab.kill(&[spare]);
-        lab.set(0, "key", "newer");
+        lab.set(0, "other", "newer");
         lab.split(&[&ALL]);
         assert!(lab.longest_stop(0, Span::secs(15)) < Span::secs(4), "the three stopped serving");
         lab.await_chain(&ALL);
-        assert_eq!(lab.get(4, "key"), "newer");
+        assert_eq!(lab.get(4, "other"), "newer");
     }
 }
 

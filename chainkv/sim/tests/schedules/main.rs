@@ -3,6 +3,7 @@
 
 mod after_unknown;
 mod backlogs;
+mod chain_changes;
 mod clients;
 mod dead_ends;
 mod deletions;

@@ -12,26 +12,28 @@ fn a_proposer_starts_again_at_once_when_a_member_has_passed_its_log() {
     let mut tried = 0;
     for seed in 0..32 {
         let mut lab = Lab::founded(seed);
-        let [head, _, quorum @ ..] = lab.order_of_chain();
+        let [head, second, quorum @ ..] = lab.order_of_chain();
         let copier = quorum[0];
         lab.set(head, "key", "old");
         lab.wait(Span::millis(1_000 + 37 * seed));
 
-        // The other two reach only the copier, and only so far that it can copy from them.
-        let is_cut = move |from, to, kind: &str| {
-            let is_inside = quorum.contains(&from) && quorum.contains(&to);
-            let is_copying =
-                [from, to].contains(&copier) && ["heartbeat", "fetch", "fetched"].contains(&kind);
-            !is_inside && !is_copying
-        };
+        // The head is sealed and seems sound, so only the proposer knows that its report is lost.
+        let is_cut = move |from, _, kind: &str| from == head && kind != "heartbeat";
         lab.lose(move |from, to, kind| is_cut(from, to, kind) || kind == "confirm");
         let reported = lab.field(copier, "last_index");
+        lab.kill(&[second]);
         lab.send(head, "SET key new");
+        lab.wait(Span::millis(20));
+        lab.start(&[head]);
         lab.until(|lab| quorum.iter().any(|&it| lab.is_proposing(it)));
+        lab.wait(Span::millis(200));
         if lab.is_proposing(copier) {
             // A proposer copies only from its quorum.
             continue;
         }
+        let is_cut =
+            move |from, to, kind: &str| is_cut(from, to, kind) && (to, kind) != (copier, "fetched");
+        lab.lose(move |from, to, kind| is_cut(from, to, kind) || kind == "confirm");
         lab.until(|lab| lab.field(copier, "last_index") != reported);
         assert!(quorum[1..].iter().any(|&it| lab.is_proposing(it)), "with seed {seed}");
 

@@ -254,17 +254,45 @@ fn a_replaced_process_that_is_needed_is_named_and_an_order_ends_the_wait() {
     lab.recover(&ALL);
 }
 
-/// A lineage remembers eight ancestors.
-#[test]
-#[should_panic(expected = "says split")]
-fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
+/// A lineage names eight ancestors.
+fn a_disk_misses_ten_recoveries(restarting: &[usize]) {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     lab.kill(&[4]);
     for _ in 0..10 {
-        lab.start(&ALL[..4]);
+        lab.start(restarting);
         lab.recover(&ALL[..4]);
     }
+    lab.set(0, "key", "late");
     lab.start(&[4]);
     assert_waits(&mut lab, &ALL, "none");
+    lab.await_chain(&ALL);
+    assert_eq!([lab.get(4, "key"), read_superseded(&lab, 4)], ["late", "early"]);
+}
+
+#[test]
+fn a_disk_that_missed_ten_recoveries_rejoins() {
+    a_disk_misses_ten_recoveries(&[1, 2, 3]);
+}
+
+/// A simulated machine keeps nothing outside its data directory.
+#[test]
+#[should_panic(expected = "says split")]
+fn known_issue_it_rejoins_though_no_machine_has_kept_a_list_of_those_recoveries() {
+    a_disk_misses_ten_recoveries(&ALL[..4]);
+}
+
+#[test]
+fn an_order_that_cannot_succeed_does_not_hide_the_wait() {
+    let mut lab = Lab::founded(1);
+    lab.kill(&ALL);
+    lab.start(&ALL[..4]);
+    let order = lab.order(&ALL[..4]);
+    lab.start(&[3]);
+    lab.wait(Span::secs(3));
+    assert_eq!(lab.ask(0, &order), "+OK");
+    for _ in 0..40 {
+        lab.wait(Span::millis(300));
+        assert_eq!([0, 1, 2, 3].map(|it| lab.field(it, "wait")), ["absent_nodes"; 4]);
+    }
 }

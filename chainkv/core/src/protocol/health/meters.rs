@@ -107,6 +107,11 @@ impl ReadMeter {
         is_due
     }
 
+    /// Whether just one probe has begun since the last tick.
+    pub(in crate::protocol) fn is_first_of_tick(&self) -> bool {
+        self.allowed == PROBES_PER_TICK - 1
+    }
+
     pub(in crate::protocol) fn stop(&mut self, now: Instant) {
         if core::mem::take(&mut self.has_ticked) {
             self.longest = Span::ZERO;

@@ -26,7 +26,7 @@ use super::timeouts::{
     GAP_KNOWN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK,
 };
 use crate::chain::{MAJORITY, NodeSet};
-use crate::{Chain, Delays, NODES, Settings, Slowness};
+use crate::{Chain, Delays, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
 use capacity::Capacity;
 use distrust::Distrust;
@@ -180,7 +180,19 @@ impl Health {
         }
     }
 
+    pub(super) fn hear(&mut self, node: NodeId, status: Status, now: Instant) {
+        let other = self.peers.latest(node).filter(|(it, _)| it.boot != status.boot);
+        let other = other.map(|(it, at)| (*it, at));
+        self.peers.record(node, status, now);
+        if let Some((old, at)) = other
+            && self.peers.latest(node).is_some_and(|(it, _)| it.boot == status.boot)
+        {
+            self.distrust.restarted(Member { node, boot: status.boot }, (&old, at), now);
+        }
+    }
+
     pub(super) fn joined(&mut self, chain: Chain, now: Instant) {
+        self.distrust.joined(&chain, now);
         self.watched =
             Some(Watched { chain, since: now, progress_at: now, has_served: false, holders: 0 });
     }

@@ -3,6 +3,7 @@
 
 use crate::io::{Io, info};
 use crate::protocol::Protocol;
+use crate::protocol::catch_up::Need;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::replication::Membership;
 use crate::{Chain, Epoch, Member, Message, Position, Processes};
@@ -47,6 +48,9 @@ impl Protocol {
             sometimes!(io.host, "seal.from_outside_a_sound_chain");
             return;
         }
+        if self.prefers_own_proposer(from, self.health.ticked_at()) {
+            return;
+        }
         if epoch > promised {
             sometimes!(io.host, "seal.promised");
             sometimes!(io.host, !self.store.log.is_settled(), "seal.with_appends_pending");
@@ -75,11 +79,12 @@ impl Protocol {
         }
         self.processes.merge(processes);
         self.reconfiguration.has_confirmed_fork = forks;
-        quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
         if forks {
             // This process may never hear whether the new lineage began. With its vote, the absent
             // nodes could carry on the old one as well.
             self.voted_in = None;
+        } else {
+            quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
         }
         self.store.log.note_places(self.processes.places);
         if self.membership.is_none() && chain.members.contains(&self.me) {
@@ -92,6 +97,38 @@ impl Protocol {
         } else if !buggify!(io.host, "confirm.ignore") {
             io.send(chain.route().head, Message::Confirmed { epoch: chain.epoch });
         }
+    }
+
+    fn report(&self, io: &mut Io<'_>, proposer: NodeId) {
+        let now = io.host.now();
+        let (status, processes) = (self.status(now), self.processes.clone().into());
+        let unrenewed_ms = (now.since(self.renewed_at).min(LEASE_WAIT).as_micros() / 1_000) as u32;
+        io.send(proposer, Message::Sealed { status, processes, unrenewed_ms });
+    }
+
+    /// This node's copy has moved on. A proposer that waits for it sees only what it sends itself, so
+    /// a copy from another `source` is reported to it, once a tick.
+    pub(in crate::protocol) fn copied_from(&mut self, io: &mut Io<'_>, source: NodeId) {
+        self.reconfiguration.copy_advanced(io, None);
+        if let Some(PendingReply::Join { chain, .. }) = &self.reconfiguration.pending_reply
+            && chain.route().head != source
+            && self.reconfiguration.copy_reported_at.replace(self.ticks) != Some(self.ticks)
+        {
+            self.report(io, chain.route().head);
+        }
+    }
+
+    /// While a proposer has yet to name its log: the furthest that its quorum is known to hold. A node
+    /// that copied more, from one that is left out, could not confirm.
+    pub(in crate::protocol) fn copy_limit(&self) -> Option<Position> {
+        if self.reconfiguration.need(self.me.node, self.store.log.last()) != Need::Best {
+            return None;
+        }
+        let (promised, now) = (self.store.log.promised(), self.health.ticked_at());
+        let peers = || self.health.peers.heard(now).map(|(_, peer)| peer);
+        let proposer = peers().find(|it| it.proposing && it.boot == promised.proposer)?;
+        let sealed = peers().filter(|it| it.promised == promised && it.slow.is_none());
+        sealed.chain([proposer]).map(|it| it.last_position).max()
     }
 
     pub(in crate::protocol) fn advance_pending_reply(&mut self, io: &mut Io<'_>) {
@@ -107,11 +144,7 @@ impl Protocol {
         let last = self.store.log.last();
         match self.reconfiguration.pending_reply.take() {
             Some(PendingReply::Report { proposer }) => {
-                let now = io.host.now();
-                let (status, processes) = (self.status(now), self.processes.clone().into());
-                let unrenewed_ms =
-                    (now.since(self.renewed_at).min(LEASE_WAIT).as_micros() / 1_000) as u32;
-                io.send(proposer, Message::Sealed { status, processes, unrenewed_ms });
+                self.report(io, proposer);
                 sometimes!(io.host, "seal.reported");
             }
             Some(PendingReply::Join { chain, log }) if last == log => {

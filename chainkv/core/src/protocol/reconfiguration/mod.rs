@@ -17,7 +17,7 @@ use crate::{BootId, CheckEvent, NODES, Position, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
 use core::iter;
-use proposer::Proposal;
+use proposer::{Phase, Proposal};
 use quorum::{can_be_forced, is_quorum};
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
@@ -34,6 +34,8 @@ pub(super) struct Reconfiguration {
     force: Option<Force>,
     /// Whether only an order made a quorum of those that the last CONFIRM named.
     has_confirmed_fork: bool,
+    /// The tick at which it last told a proposer that its copy had moved on.
+    copy_reported_at: Option<u64>,
 }
 
 impl Reconfiguration {
@@ -212,8 +214,16 @@ impl Protocol {
         self.health.peers.heard(now).any(|(_, peer)| is_one(peer)) || is_one(&self.status(now))
     }
 
+    /// A proposal that only the order could have given a quorum ends with it.
+    fn let_order_lapse(&mut self, now: Instant) {
+        let has_lapsed = self.reconfiguration.force.take_if(|force| force.until <= now).is_some();
+        if has_lapsed && !self.sees_quorum(now) {
+            self.reconfiguration.proposal.take_if(|it| matches!(it.phase, Phase::Sealing { .. }));
+        }
+    }
+
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
-        self.reconfiguration.force.take_if(|force| force.until <= now);
+        self.let_order_lapse(now);
         self.bound_waits(io, now);
         self.try_accused(io, now);
         self.tick_proposal(io, now);

@@ -112,6 +112,14 @@ impl Protocol {
         }
     }
 
+    /// A slow node proposes only if it sees no other do so. It must not overtake one that it has missed.
+    pub(super) fn prefers_own_proposer(&self, rival: NodeId, now: Instant) -> bool {
+        let (own, peers) = (self.status(now), || self.health.peers.heard(now));
+        let mut proposers = peers().map(|(_, it)| it).chain([&own]).filter(|it| it.proposing);
+        peers().any(|(node, it)| node == rival && it.slow.is_some())
+            && proposers.any(|it| it.boot == own.promised.proposer && it.slow.is_none())
+    }
+
     /// A node proposes from outside a chain only if it hears of no sound one. If this node is in a
     /// sound chain all the same, it is the proposer that has missed something.
     pub(super) fn is_undisturbed_by(&self, io: &mut Io<'_>, proposer: NodeId) -> bool {

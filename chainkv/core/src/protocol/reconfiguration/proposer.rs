@@ -165,7 +165,7 @@ impl Protocol {
         };
         if !matches!(proposal.phase, Phase::Sealing { .. }) {
             sometimes!(io.host, !proposal.has_report(from), "proposal.report_too_late");
-            return;
+            return self.reconfiguration.copy_advanced(io, Some(from));
         }
         if !proposal.is_public() {
             proposal.waiting_since = io.host.now();
@@ -295,7 +295,8 @@ impl Protocol {
         }
         let is_ready = |report: &Report| is_ready(report, log, &self.store);
         let take_all = proposal.forks || self.reconfiguration.force.is_some();
-        let mut members = select_members(io, &proposal.reports, is_ready, take_all);
+        let mut members =
+            select_members(io, &proposal.reports, self.store.last_chain(), is_ready, take_all);
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }

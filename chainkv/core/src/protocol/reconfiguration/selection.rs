@@ -10,6 +10,9 @@ use alloc::vec::Vec;
 use core::cmp::Reverse;
 use reprise_host::{NodeId, buggify, sometimes};
 
+/// Towards `join_lag_entries`, so much of the log counts as an entry.
+const ENTRY_BYTES: u64 = 512;
+
 /// A sealed node, and what it said.
 pub(super) type Report = (NodeId, Status);
 
@@ -19,11 +22,16 @@ pub(super) fn member(&(node, status): &Report) -> Member {
 
 /// Whether a node would slow down neither the start of a chain with this log, nor its writes.
 pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Store) -> bool {
-    let enough = log.index.saturating_sub(store.config.settings.join_lag_entries);
-    let is_near = status.caught_up || status.last_position.index >= enough;
+    let (lag, held) = (store.config.settings.join_lag_entries, status.last_position.index);
+    let lacks_little = || store.bytes_to_copy(held) <= lag * ENTRY_BYTES;
+    let is_near = status.caught_up || (held >= log.index.saturating_sub(lag) && lacks_little());
     // A member of the last chain lacks no more than was on its way down.
-    let was_member = store.last_chain().is_some_and(|last| last.members.contains(&member(report)));
+    let was_member = is_in(store.last_chain(), report);
     (is_near || was_member) && status.slow.is_none() && !status.cannot_copy()
+}
+
+fn is_in(chain: Option<&Chain>, report: &Report) -> bool {
+    chain.is_some_and(|it| it.members.contains(&member(report)))
 }
 
 /// This node as head, then as many as possible of those that are ready and linked to each other.
@@ -31,6 +39,7 @@ pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Sto
 pub(super) fn select_members(
     io: &mut Io<'_>,
     quorum: &[Report],
+    last: Option<&Chain>,
     is_ready: impl Fn(&Report) -> bool,
     take_all: bool,
 ) -> Vec<Member> {
@@ -41,7 +50,7 @@ pub(super) fn select_members(
     candidates.sort_by_key(|&(node, status)| (Reverse(status.last_position), node));
 
     let is_eligible = |it: &&Report| is_ready(it) && picked.iter().all(|head| is_linked(head, it));
-    let best = largest_linked(&candidates.iter().filter(is_eligible).collect::<Vec<_>>());
+    let best = largest_linked(&candidates.iter().filter(is_eligible).collect::<Vec<_>>(), last);
 
     let mut spare = Vec::new();
     for (node, status) in candidates {
@@ -64,14 +73,16 @@ fn is_linked((one, its): &Report, (other, others): &Report) -> bool {
 }
 
 /// Taking nodes one by one would not do: the first might hear only the head, and shut out all the
-/// rest. There are at most sixteen sets to try, and a tie goes to the one with the earlier nodes.
-fn largest_linked(nodes: &[&Report]) -> NodeSet {
+/// rest. There are at most sixteen sets to try, and a tie goes to the one with more members of the `last`
+/// chain, or else with the earlier nodes.
+fn largest_linked(nodes: &[&Report], last: Option<&Chain>) -> NodeSet {
     let set = |bits: u32| {
         let places = nodes.iter().rev().enumerate();
         places.filter(move |(place, _)| bits >> place & 1 == 1).map(|(_, report)| *report)
     };
     let is_whole = |bits: &u32| set(*bits).all(|one| set(*bits).all(|other| is_linked(one, other)));
-    let best = (0..1 << nodes.len()).filter(is_whole).max_by_key(|bits| bits.count_ones());
+    let worth = |bits: &u32| (bits.count_ones(), set(*bits).filter(|it| is_in(last, it)).count());
+    let best = (0..1 << nodes.len()).filter(is_whole).max_by_key(worth);
     set(best.expect("the empty set is whole")).map(|&(node, _)| node).collect()
 }
 
@@ -98,7 +109,20 @@ mod tests {
                 (node, Status { hears: others.chain([head]).collect(), ..Status::default() })
             });
             let rest: NodeSet = followers.into_iter().filter(|&it| it != half_deaf).collect();
-            assert_eq!(largest_linked(&reports.each_ref()), rest, "{half_deaf} is half deaf");
+            assert_eq!(largest_linked(&reports.each_ref(), None), rest, "{half_deaf} is half deaf");
         }
+    }
+
+    #[test]
+    fn a_node_that_has_yet_to_hear_a_member_does_not_displace_it() {
+        let followers = [1, 2, 3, 4].map(NodeId);
+        let (newcomer, unheard) = (followers[0], followers[2]);
+        let reports = followers.map(|node| {
+            let heard = followers.into_iter().filter(|&it| (node, it) != (newcomer, unheard));
+            (node, Status { hears: heard.collect(), ..Status::default() })
+        });
+        let members = reports[1..].iter().map(member).collect();
+        let last = Chain { epoch: Default::default(), members };
+        assert_eq!(largest_linked(&reports.each_ref(), Some(&last)), last.nodes().collect());
     }
 }

@@ -1,0 +1,98 @@
+//! A chain change is not begun again, or kept waiting, without need.
+
+use crate::lab::{ALL, Lab};
+use chainkv_core::Settings;
+use reprise::Span;
+
+fn fill(lab: &mut Lab, through: usize, keys: usize, bytes: usize) {
+    (0..keys).for_each(|key| lab.set(through, &format!("key{key}"), &"v".repeat(bytes)));
+}
+
+#[test]
+fn a_proposer_waits_for_a_member_that_copies_from_another_node() {
+    for seed in 0..8 {
+        let mut lab = Lab::founded(seed);
+        lab.split(&[&[0, 1, 2, 3]]);
+        lab.await_chain(&[0, 1, 2, 3]);
+        fill(&mut lab, 0, 300, 1_000);
+        lab.narrow(&[4], 16_000);
+        lab.split(&[&[0, 1, 2, 3], &[0, 4]]);
+        lab.until(|lab| lab.field(4, "rebuild_bytes") != "0");
+
+        // Node 4 is now needed, and its lender may not be the one that proposes.
+        lab.split(&[&[0, 3, 4]]);
+        lab.wait(Span::secs(6));
+        let epoch = lab.field(4, "promised");
+        assert_ne!(lab.field(4, "rebuild_bytes"), "0");
+        lab.await_chain(&[0, 3, 4]);
+        assert_eq!(lab.field(4, "promised"), epoch, "with seed {seed}, the proposer gave up");
+    }
+}
+
+#[test]
+fn a_node_that_has_reported_copies_no_more_from_one_that_is_left_out() {
+    for seed in 0..32 {
+        let mut lab = Lab::founded(seed);
+        let [head, _, quorum @ ..] = lab.order_of_chain();
+        lab.set(head, "key", "old");
+        lab.wait(Span::millis(1_000 + 37 * seed));
+        let is_cut = move |from, to, kind: &str| {
+            let is_inside = quorum.contains(&from) && quorum.contains(&to);
+            !is_inside && !["heartbeat", "fetch", "fetched"].contains(&kind)
+        };
+        let is_far = |from, to| [from, to].iter().all(|it| *it != quorum[0]);
+        let is_cut =
+            |from, to, kind: &str| is_cut(from, to, if is_far(from, to) { "" } else { kind });
+        lab.lose(|from, to, kind| is_cut(from, to, kind) || kind == "confirm");
+        lab.send(head, "SET key new");
+        lab.until(|lab| quorum.iter().any(|&it| lab.is_proposing(it)));
+        lab.wait(Span::millis(200));
+        let epoch = lab.field(quorum[0], "promised");
+        lab.lose(is_cut);
+        lab.await_chain(&quorum);
+        assert_eq!(lab.field(quorum[0], "promised"), epoch, "with seed {seed}, it began again");
+    }
+}
+
+#[test]
+fn a_new_chain_does_not_wait_for_a_node_that_lacks_a_few_long_entries() {
+    for seed in 0..8 {
+        let mut lab = Lab::new(seed);
+        lab.settings = Settings { chunk_bytes: 32 << 10, ..Settings::default() };
+        lab.start(&ALL);
+        lab.recover(&ALL);
+        lab.kill(&[4]);
+        lab.await_chain(&[0, 1, 2, 3]);
+        fill(&mut lab, 0, 60, 30_000);
+        lab.narrow(&ALL, 200_000);
+        let before = lab.field(0, "promised");
+        lab.start(&[4]);
+        lab.wait(Span::millis(500));
+        lab.kill(&[3]);
+        lab.until(|lab| lab.field(0, "promised") != before && lab.field(0, "chain") != "none");
+        assert!(!lab.field(0, "chain").contains("n4"), "with seed {seed}, node 4 is awaited");
+        let stop = lab.longest_stop(0, Span::secs(20));
+        assert!(stop < Span::secs(4), "with seed {seed}, writes stopped for {stop}");
+        lab.await_chain(&[0, 1, 2, 4]);
+    }
+}
+
+#[test]
+fn a_node_that_crashes_whenever_it_joins_stops_writes_for_under_a_third_of_the_time() {
+    for seed in 0..8 {
+        let mut lab = Lab::founded(seed);
+        let [head, .., tail] = lab.order_of_chain();
+        let mut served = 0;
+        for _ in 0..400 {
+            let (write, end) = (lab.send(head, "SET key value"), lab.now() + Span::millis(100));
+            while lab.step(end) {
+                if lab.field(tail, "voter") == "1" {
+                    lab.start(&[tail]);
+                }
+            }
+            served += usize::from(lab.reply(write).as_deref() == Some("+OK"));
+        }
+        assert!(served > 400 * 2 / 3, "with seed {seed}, {served} writes of 400 were prompt");
+        lab.await_chain(&ALL);
+    }
+}
