@@ -44,7 +44,7 @@ The wider one reached a documented wait that `liveness` did not know: a moved di
 | KS-1 | The check's error, by argument. A member confirms only with exactly the recovered log, and cuts nothing that it has committed. So the status that showed more was read later, by another `recover`. |
 | KS-2 | A rollback of all five disks is outside the model. The other stale read fits [a known error of the check](bugs/copier-follows-a-dead-end.md), which is a guess. |
 | KS-81, 87 | Not reproduced. Their seeds now mean other plans. |
-| KS-82 | Not reproduced in 13,788 short runs with its settings. In [one](real-bugs/slow-reads-keep-a-node-out.plan.json), a node calls its disk slow and stays out, though every disk takes 100 ms for a read. That is open. |
+| KS-82 | Not reproduced in 13,788 short runs with its settings. In [one](bugs/cached-peers-make-a-disk-seem-slow.md), a node calls its disk slow and stays out, though every disk takes 100 ms for a read. That is open. |
 | KS-83 | Its symptom is that of [a bug that is now fixed](bugs/damaged-node-is-awaited-for-ever.md), and of an earlier error of the check. Whether it was either is not known. |
 
 Guided hunts with the restored checks and a wider budget made 167,000 short runs in 1.55 core-hours, 52,000 of them with operators' steps favoured. None broke a property of safety.

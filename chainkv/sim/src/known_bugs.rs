@@ -64,9 +64,5 @@ pub fn all() -> Vec<DeclaredBug> {
             "only read_slow everywhere": ["the chain changes with"]; "health.times_a_read"),
         bug!("first-long-merge-drops-a-member", "efficiency",
             "only read_slow everywhere": ["the chain changes with"]; "proposal.to_drop_straggler"),
-        bug!("slow-merges-stay-under-the-limit", "availability",
-            "slow reads": [LATE]; "merge.held_up_writes"),
-        bug!("chain-awaits-a-long-copy", "availability",
-            "a failure, with throttle everywhere": [STOPS, LATE]; "proposal.awaits_a_long_copy"),
     ]
 }

@@ -111,6 +111,22 @@ fn one_gateway_whose_requests_are_lost_changes_no_chain_and_keeps_no_node_out() 
     assert!(lab.is_chain(&ALL));
 }
 
+/// Its gateways complain, but it is the tail that keeps their reads waiting.
+#[test]
+fn a_tail_whose_rounds_are_slow_does_not_take_its_replies_for_lost() {
+    let mut lab = Lab::new(0);
+    lab.settings.request_timeout_ms = 750;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    let before = lab.field(0, "promised");
+    lab.lose_share(20, |_, _, kind| kind == "renew");
+    for _ in 0..300 {
+        ALL.into_iter().for_each(|machine| _ = lab.send(machine, "GET key"));
+        lab.wait(Span::millis(200));
+    }
+    assert_eq!(lab.field(0, "promised"), before);
+}
+
 #[test]
 fn nodes_rejoin_after_confirming_a_recovery_that_never_starts() {
     for seed in 0..8 {

@@ -243,7 +243,7 @@ impl Health {
 
     fn tick_reads(&mut self, now: Instant) {
         self.doubts_reads = self.sample.has_late_read
-            || self.lookups.latency() > TICK
+            || self.lookups.latency().max(self.checkpoints.holding_up_for()) > TICK
             || (self.doubts_reads && self.score > Span::ZERO);
         let is_asked = self.peers.heard(now).any(|(_, peer)| peer.doubts_reads);
         self.reads.tick(self.doubts_reads || is_asked);

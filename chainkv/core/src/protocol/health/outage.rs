@@ -65,6 +65,7 @@ impl Health {
             || peers().any(|it| it.proposing || (it.healthy && self.watched.is_none()));
         let is_loaded = has_waited
             || sample.holds_requests
+            || self.outage.unrenewed.lasted > Span::ZERO
             || sample.is_congested
             || !self.peers.busy_links.is_empty()
             || peers().any(|it| it.healthy && it.congested || !it.busy_links.is_empty());
