@@ -286,10 +286,21 @@ impl Protocol {
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
         let yields = yields || self.health.should_step_aside(now);
         let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
-        let holds_back = (yields || rests) && !self.health.is_unled();
+        let holds_back =
+            (yields || rests || self.leaves_it_to_members(now)) && !self.health.is_unled();
         let is_fit = !holds_back && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)
+    }
+
+    /// Whether this node was outside the last chain, and a member has begun the next. That one seals
+    /// nobody until it has synced its entries, which this node would have to wait for, and then copy.
+    fn leaves_it_to_members(&self, now: Instant) -> bool {
+        let last = self.route.map(|it| it.epoch);
+        let has_begun = |it: &Status| {
+            it.voted_in >= last && Some(it.promised) > last && it.promised.proposer == it.boot
+        };
+        self.voted_in < last && self.health.peers.reachable(now).any(|(_, peer)| has_begun(peer))
     }
 
     /// A node that the head should add to the chain.

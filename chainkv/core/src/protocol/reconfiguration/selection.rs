@@ -23,7 +23,8 @@ pub(super) fn member(&(node, status): &Report) -> Member {
 /// Whether a node would slow down neither the start of a chain with this log, nor its writes.
 pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Store) -> bool {
     let (lag, held) = (store.config.settings.join_lag_entries, status.last_position.index);
-    let lacks_little = || store.bytes_to_copy(held) <= lag * ENTRY_BYTES;
+    // What it copies in a second is little too.
+    let lacks_little = || store.bytes_to_copy(held) <= (lag * ENTRY_BYTES).max(status.copy_rate);
     let is_near = status.caught_up || (held >= log.index.saturating_sub(lag) && lacks_little());
     // A member of the last chain lacks no more than was on its way down.
     let was_member = is_in(store.last_chain(), report);
