@@ -1,6 +1,7 @@
-# A proposer does not see a copy from another lender (open)
+# A proposer did not see a copy from another lender
 
-- **Found by:** a guided hunt of the clean store.
-- **Cause:** a proposer counts only what it sends itself as progress. It gives up again and again while an awaited node copies from another.
-- **State:** changes of timing have hidden it, and nothing has fixed it. Its plan fails under none of 1,500 lucks and 700 variations, so no fix could be judged by it.
-  The plan is now `regressions/lender-is-itself-rebuilt.json`. No test shows the bug.
+- **Found by:** a guided hunt of the clean store. Changes of timing then hid it from its plan.
+- **Cause:** a proposer counted only what it sent itself as progress. It gave up every two seconds while an awaited node copied from another.
+- **Fix:** such a node repeats its report in each tick in which its copy has moved on. An older proposer ignores that.
+- **Rejected:** the heartbeat's `copy_rate`, which begins two seconds late and outlasts a stuck copy by four.
+- **Test:** `a_proposer_waits_for_a_member_that_copies_from_another_node`.

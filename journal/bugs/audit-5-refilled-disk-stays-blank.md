@@ -1,4 +1,4 @@
-# audit-5: a disk that had copied everything again still counted as blank (open)
+# audit-5: a disk that had copied everything again still counted as blank
 
 Found by the repeated audit, on 7f09209b.
 
@@ -10,12 +10,10 @@ Two voters were left beside three blank disks, so the five waited for `recover`.
 The fix of [review-261](review-261-emptied-disks-serve-an-earlier-state.md) makes a disk blank when it gives its data up, until it is next in a chain. That is longer than safety needs.
 
 ## Fix
-None was built. review-261 stays fixed, since it was a wrong answer, and this is a wait that one order ends.
-A disk could count again once it has installed a snapshot that goes further than the log that it deleted, since it is then no worse than the old disk that it was. The mark would have to keep that position.
-That changes who may form a quorum, and needs a review and the zoo's proofs.
+The process that empties a used disk for room remembers the snapshot that did not fit. Once a checkpoint that far is durable, in the same lineage, it clears the flag.
+The disk is then just what it would be if both copies had fitted, so no quorum becomes possible that larger disks would not allow.
+
+It stays blank if the node restarts between the deletion and the end of the copy. Mending that needs a new field on the disk.
 
 ## Test
-`that_disk_counts_again_once_it_holds_more_than_it_deleted` in `chainkv/fuzz/tests/schedules/full_disks.rs`, which is expected to fail.
-
-## Cost
-None.
+`that_disk_counts_again_once_it_holds_more_than_it_deleted` in `chainkv/sim/tests/schedules/full_disks.rs`. The test after it, with a restart, is expected to fail.
