@@ -111,9 +111,24 @@ fn one_gateway_whose_requests_are_lost_changes_no_chain_and_keeps_no_node_out() 
     assert!(lab.is_chain(&ALL));
 }
 
+/// Its gateways complain, but it is the tail that keeps their reads waiting.
 #[test]
-#[should_panic(expected = "no chain of [0, 1, 2, 3, 4] formed")]
-fn known_issue_nodes_stay_out_after_confirming_a_recovery_that_never_starts() {
+fn a_tail_whose_rounds_are_slow_does_not_take_its_replies_for_lost() {
+    let mut lab = Lab::new(0);
+    lab.settings.request_timeout_ms = 750;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    let before = lab.field(0, "promised");
+    lab.lose_share(20, |_, _, kind| kind == "renew");
+    for _ in 0..300 {
+        ALL.into_iter().for_each(|machine| _ = lab.send(machine, "GET key"));
+        lab.wait(Span::millis(200));
+    }
+    assert_eq!(lab.field(0, "promised"), before);
+}
+
+#[test]
+fn nodes_rejoin_after_confirming_a_recovery_that_never_starts() {
     for seed in 0..8 {
         let (mut lab, _) = serving(seed);
         let spare = lab.add_machine(2);
@@ -126,11 +141,11 @@ fn known_issue_nodes_stay_out_after_confirming_a_recovery_that_never_starts() {
         lab.wait(Span::secs(6));
         lab.until(|lab| [3, 4].iter().all(|&it| lab.field(it, "chain") != "none"));
         lab.kill(&[spare]);
-        lab.set(0, "key", "newer");
+        lab.set(0, "other", "newer");
         lab.split(&[&ALL]);
         assert!(lab.longest_stop(0, Span::secs(15)) < Span::secs(4), "the three stopped serving");
         lab.await_chain(&ALL);
-        assert_eq!(lab.get(4, "key"), "newer");
+        assert_eq!(lab.get(4, "other"), "newer");
     }
 }
 
