@@ -8,6 +8,7 @@ use super::task::{PLAN_BYTES_MAX, size_of_plan};
 use super::{Recheck, RecheckTask};
 use crate::Profile;
 use crate::guided::may_be_failure_id;
+use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,9 @@ pub struct Backlog {
     skipped: Option<u64>,
     /// Whether parts have been handed out.
     has_parts: bool,
+    /// The hunt's build, if a search has met the finding there. A part knows only of its own occurrence.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(super) met_on: Option<BuildId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,7 +165,9 @@ impl Recheck {
                 }
                 bytes += size_of_plan(&finding.plan);
                 let failures = occurrence.recorded(std::mem::take(&mut unrun.has_plan), failures);
-                parts.push(RecheckTask::part(&self.id, &occurrence, failures));
+                let mut part = RecheckTask::part(&self.id, &occurrence, failures);
+                part.backlog.met_on.clone_from(&self.backlog.met_on);
+                parts.push(part);
             }
             if let Some(&Seed(from)) = left.first() {
                 self.backlog.unrun.insert(name, Unrun { from, ..unrun });

@@ -2,7 +2,7 @@
 
 use super::evidence::campaign_name;
 use super::{Recheck, RecheckTask, RecordedFailures, Records};
-use crate::{Error, Goal, State};
+use crate::{CampaignId, Error, Goal, State};
 use reprise_driver::runner::{Build, BuildId, RunError, Runner};
 use reprise_plan::Plan;
 use std::collections::{BTreeMap, BTreeSet};
@@ -81,17 +81,28 @@ impl LocalRechecker<'_> {
         Ok(())
     }
 
-    /// Prepares a task for the farm at `url`, which can work off only the failures of its own campaigns.
-    /// The others are run here, and those that still fail go first in the sample.
-    pub fn run_what_a_farm_lacks(&self, url: &str, task: &mut RecheckTask) -> Result<(), Error> {
+    /// Prepares a task for a farm, which can work off only the failures of its own campaigns. It `has` those
+    /// of some copies here. The others are run here, and those that still fail go first in the sample.
+    pub fn run_what_a_farm_lacks<E: From<Error>>(
+        &self,
+        mut has: impl FnMut(CampaignId) -> Result<bool, E>,
+        task: &mut RecheckTask,
+    ) -> Result<(), E> {
         if !task.backlog.is_due() {
             return Ok(());
         }
-        let mut history = { self.state }.occurrences(&task.finding.id)?;
-        history.retain(|it| {
-            self.state.origin(it.campaign).is_none_or(|it| it.url != url || it.displaced)
-        });
-        let lacked = BTreeSet::from_iter(history.iter().map(|it| &*it.name));
+        let mut lacked = BTreeSet::new();
+        for occurrence in { self.state }.occurrences(&task.finding.id)? {
+            lacked.extend((!has(occurrence.campaign)?).then_some(occurrence.name));
+        }
+        Ok(self.run_occurrences(&lacked, task)?)
+    }
+
+    fn run_occurrences(
+        &self,
+        lacked: &BTreeSet<String>,
+        task: &mut RecheckTask,
+    ) -> Result<(), Error> {
         let mut here = task.clone();
         here.backlog.retain(|name| lacked.contains(name));
         if !here.backlog.is_due() {

@@ -73,7 +73,7 @@ enum Source {
 
 impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn run_all(mut self) -> Result<Recheck, RunError> {
-        let (RecheckTask { finding, profile, .. }, goal) = (self.task, self.goal);
+        let (finding, goal) = (&self.task.finding, self.goal);
         let mut is_there = self.run_its_plans()? || self.run_variations()?;
         // Those of an ignored finding may be where a second bug has been hiding.
         let is_ignored = goal.ignore.iter().any(|it| it.id == finding.id);
@@ -87,10 +87,11 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         if self.recheck.reproduced_as.is_some()
             || is_ignored
             || goal.profile_ignores(&finding.failure_type)
-            || self.is_set_aside(profile)
             || !goal.selects(&finding.failure)
         {
             self.recheck.backlog = Backlog::default();
+        } else if self.is_met_here() {
+            self.recheck.backlog.met_on = Some(self.runner.build().id().clone());
         }
         goal.keep_apart(self.runner, &self.catalog, finding, self.recheck)
     }
@@ -209,9 +210,13 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     /// Whether a search has met the finding on this very build, and the user has turned to another
     /// profile than the one that it was met under. A failure then tells them nothing new.
     fn is_set_aside(&self, profile: &Option<Profile>) -> bool {
+        !self.is_own(profile) && self.is_met_here()
+    }
+
+    fn is_met_here(&self) -> bool {
         let here = self.runner.build().id();
-        !self.is_own(profile)
-            && self.task.seen_on.iter().any(|(build, seeds)| build == here && *seeds > 0)
+        self.task.backlog.met_on.as_ref() == Some(here)
+            || self.task.seen_on.iter().any(|(build, seeds)| build == here && *seeds > 0)
     }
 
     /// Runs a plan that was made under `profile`, and says whether it failed with the finding's

@@ -312,9 +312,10 @@ fn submit<'a>(
     };
     let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
     let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
+    let mut has = farm.has_failures_of_copies_in(state);
     for task in &mut submission.rechecks {
         let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
-        rechecker.run_what_a_farm_lacks(&farm.url, task)?;
+        rechecker.run_what_a_farm_lacks(&mut has, task)?;
     }
     submission.shorten_samples();
     submission.check().map_err(anyhow::Error::msg)?;

@@ -15,7 +15,8 @@ use reprise_farm::api::{Client, Compared, Ending, Error, Key, LoanTerms, Status,
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Seek;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -135,6 +136,33 @@ impl Farm {
             if let Err(error) = self.upload(&build) {
                 note_missing_build(build.id(), &error);
             }
+        }
+    }
+
+    /// Tells of each campaign whether the farm has all its failures. A copy's address proves nothing, since
+    /// a farm has many, and a restore takes campaigns back.
+    pub fn has_failures_of_copies_in(
+        &self,
+        state: &State,
+    ) -> impl FnMut(CampaignId) -> Result<bool> {
+        let mut known = BTreeMap::new();
+        move |copy| match known.entry(copy) {
+            Entry::Occupied(it) => Ok(*it.get()),
+            Entry::Vacant(it) => {
+                let Some(origin) = state.origin(copy) else { return Ok(false) };
+                let failures = state.totals(copy)?.seeds_failed;
+                let has_all = |it: Status| it.findings > 0 && it.seeds_failed >= failures;
+                Ok(*it.insert(self.status_of(&origin.name)?.is_some_and(has_all)))
+            }
+        }
+    }
+
+    /// That of the campaign with this whole name, if the farm has it.
+    pub(super) fn status_of(&self, name: &str) -> Result<Option<Status>> {
+        let id = name.parse()?;
+        match self.ask(|client| client.status(id)) {
+            Err(Error::Refused { status: 404, .. }) => Ok(None),
+            status => Ok(Some(status?).filter(|it| it.name() == name)),
         }
     }
 

@@ -650,3 +650,24 @@ fn a_hunt_rechecks_what_its_build_has_shown_under_another_profile() {
     workdir.write("other.toml", &workdir.read("lots.toml").replace("1s", "2s"));
     assert_eq!(first_id(&workdir.json(1, hunt)), id);
 }
+
+#[test]
+fn a_finding_that_is_outside_the_profile_still_has_its_failures_within_it_run() {
+    let workdir = Workdir::new();
+    let night = "duration = '1s'\nsettings.lot = { range = [3000777, 3000777], percent = 100 }";
+    workdir.write("night.toml", night);
+    let at_night = |name: &str| {
+        workdir.json(1, &format!("hunt --build ./{name} --profile night.toml --seeds 0..50 -j2"))
+    };
+    let old = workdir.plant("old", &[&ALWAYS.replace("0..", "1..")]);
+    at_night("old");
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..200 -j2"));
+    let sample = list(&found["findings"][0]["sample"]);
+    let last = (0..200).rfind(|seed| !sample.contains(&format!("{seed}").into())).unwrap();
+    let (nightly, usual) = (ALWAYS.replace("0..10000", "777..778"), only(&workdir, last));
+    for (name, bugs, status) in [("apart", &[&*nightly][..], 0), ("rest", &[&nightly, &usual], 1)] {
+        let build = workdir.plant(name, bugs);
+        at_night(name);
+        workdir.json(status, &format!("hunt {build} --seeds 0..1 -j2"));
+    }
+}

@@ -89,6 +89,25 @@ fn a_hunt_on_a_farm_passes_only_once_every_failure_of_its_state_directory_has_ru
 }
 
 #[test]
+fn the_failures_that_a_restore_has_lost_are_run_from_their_copy() {
+    let mut cluster = Cluster::on_sqlite();
+    let record = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    record.execute("VACUUM INTO ?", [cluster.workdir.path("backup.sqlite").to_str()]).unwrap();
+    let (old, worker) = (cluster.workdir.plant("old", &[ALWAYS]), cluster.work("east"));
+    let found = cluster.json(1, &format!("hunt {old} --seeds 0..100"));
+    drop(worker);
+    (cluster.coordinator, cluster.database) = (None, "backup.sqlite".into());
+    cluster.serve_again();
+    let (clean, _worker) = (cluster.workdir.plant("clean", &[]), cluster.work("west"));
+    // The first of these takes the lost campaign's number.
+    for _ in 0..2 {
+        cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
+    }
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 100));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
+}
+
+#[test]
 fn the_copy_of_a_hunt_that_passed_shows_that_failures_are_missing() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
@@ -138,13 +157,17 @@ fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run(
 
     hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
-    cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
+    let bobs = cluster.latest();
+    // Here it is the edit that makes the build refuse them.
+    let after_the_edit = format!("{verify} --before ./topic");
+    cluster.json(3, &after_the_edit);
+    cluster.run(&format!("report {}", text(&bobs["campaign"])));
     cluster.json(1, &hunt);
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6, "with a copy of his campaign");
-    // Here it is the edit that makes the build refuse them.
-    cluster.json(3, &format!("{verify} --before ./topic"));
+    cluster.json(3, &after_the_edit);
     hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
     cluster.json(3, &verify);
+    cluster.json(3, &format!("{verify} --before ./old --state empty"));
 }
 
 /// Has the farm judge a build as the fix on `main` of a bug whose failures are all a topic branch's.

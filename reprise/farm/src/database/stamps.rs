@@ -27,7 +27,8 @@ type Stamp = (i64, i64);
 #[derive(Default)]
 struct Stamps {
     own: Vec<Stamp>,
-    /// Left before this database was copied from another.
+    /// Left before this database was copied from another, or before what looks the same: a restart of its
+    /// server, or an upgrade from a version that named no home.
     inherited: Vec<Stamp>,
     /// Left by another after the two had parted.
     unknown: Vec<Stamp>,
@@ -52,7 +53,7 @@ impl Database {
             return Ok(());
         }
         store.check()?;
-        let home = self.home()?;
+        let home = self.home(store)?;
         let stamp = self.transaction_on(&[], |tx| {
             let nonce = fastrand::i64(0..);
             tx.sql.change("INSERT INTO stamps VALUES ($1, $2)", values![tx.now, nonce]);
@@ -88,10 +89,9 @@ impl Database {
         let times = Vec::from_iter(all.iter().map(|&(at, _)| at));
         let query = "SELECT at, nonce FROM stamps WHERE at = ANY($1)";
         let rows: Vec<Stamp> = self.pool.ask(|sql| sql.rows(query, values![times]))?;
-        let (home, mut stamps) = (self.home()?, Stamps::default());
+        let (home, mut stamps) = (self.home(store)?, Stamps::default());
         for (at, nonce) in all {
-            // Those that an earlier version left have no home in their names.
-            if rows.contains(&(at, nonce ^ home)) || rows.contains(&(at, nonce)) {
+            if rows.contains(&(at, nonce ^ home)) {
                 stamps.own.push((at, nonce));
             } else if rows.iter().any(|row| row.0 == at) {
                 stamps.inherited.push((at, nonce));
@@ -102,7 +102,7 @@ impl Database {
         Ok(stamps)
     }
 
-    fn home(&self) -> Result<i64, Error> {
-        Ok(digest(self.pool.home()?.as_bytes()) & i64::MAX)
+    fn home(&self, store: &Store) -> Result<i64, Error> {
+        Ok(digest(self.pool.home(&store.path)?.as_bytes()) & i64::MAX)
     }
 }

@@ -223,8 +223,7 @@ fn a_promoted_copy_of_a_stopped_farm_deletes_none_of_its_chunks() {
 }
 
 #[test]
-#[should_panic(expected = "it passes for the original")]
-fn known_issue_an_exact_copy_of_a_stopped_farms_server_deletes_its_chunks() {
+fn an_exact_copy_of_a_stopped_farms_server_deletes_none_of_its_chunks() {
     let back_up = |it: &TestDatabase| {
         let mut copy = copy_of_the_files(it);
         fs::remove_file(copy.socket_folder().join("data/standby.signal")).unwrap();
@@ -232,6 +231,35 @@ fn known_issue_an_exact_copy_of_a_stopped_farms_server_deletes_its_chunks() {
         TestDatabase::Postgres(copy)
     };
     assert!(outlasts_a_trial(TestDatabase::postgres(), back_up), "it passes for the original");
+}
+
+#[test]
+fn a_file_with_the_originals_inode_at_another_path_deletes_none_of_its_chunks() {
+    assert!(outlasts_a_trial(TestDatabase::sqlite(), |it| {
+        let image = TestDatabase::sqlite();
+        it.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+        for end in ["", "-wal", "-shm"] {
+            fs::hard_link(it.location() + end, image.location() + end).unwrap();
+        }
+        image
+    }));
+}
+
+#[test]
+fn a_backup_of_a_version_whose_stamps_named_no_home_deletes_none_of_its_chunks() {
+    let (farm, store) = with_store(TestDatabase::sqlite());
+    upload(&farm.db, &["waiting"]);
+    let chunk = file_of(store.path(), "waiting").unwrap();
+    farm.database.execute("DELETE FROM stamps");
+    for stamp in fs::read_dir(chunk.ancestors().nth(2).unwrap().join("stamps")).unwrap() {
+        let row = stamp.unwrap().file_name().to_str().unwrap().replace('-', ", ");
+        farm.database.execute(&format!("INSERT INTO stamps VALUES ({row})"));
+    }
+    let restored = Farm::on(farm.database.restored());
+    for time in [Settings::default().keep_builds + HOUR, HOUR] {
+        tidy_after(&restored, time);
+    }
+    assert!(chunk.exists() && restored.db.chunk(ChunkHash::of(b"waiting")).is_err());
 }
 
 #[test]

@@ -1,51 +1,38 @@
-//! Tells whether an edit has deleted the assertion at which a run panicked, and put nothing in its place.
-//! Nothing can fail there any more, so no run says whether the bug is fixed.
+//! Tells whether an edit has deleted or changed the assertion at which a run panicked, and does not handle
+//! its case. That case cannot fail there any more, so no run says whether the bug is fixed.
 
+use super::guards::{
+    Guard, Kind, Token, actions, guards, operands, tokens_in, tokens_of, with_definitions,
+};
 use crate::runner::enclosing_function;
-use proc_macro2::{TokenStream, TokenTree};
 use reprise_plan::{Failure, FailureKind};
 use std::collections::BTreeMap;
 
 /// A build's source files, by name.
 type Sources = BTreeMap<String, String>;
 
-const ASSERTIONS: [&str; 6] =
-    ["assert", "assert_eq", "assert_ne", "debug_assert", "debug_assert_eq", "debug_assert_ne"];
-const PANICS: [&str; 2] = ["panic", "unreachable"];
-/// What else a function can use to check a condition, or to handle it.
-const HANDLERS: [&str; 11] = [
-    "always", "break", "continue", "else", "expect", "if", "match", "return", "unwrap", "while",
-    "?",
-];
-
 /// The check of the `old` sources that failed, such as "the `assert!` at src/log.rs:7", if the `new` lack it.
 pub fn deleted_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<String> {
     let (file, line) = place_of_panic(failure)?;
     let (source, edited) = (old.get(file)?, new.get(file).map_or("", String::as_str));
-    let (tokens, function) = (tokens_of(source), enclosing_function(source, line));
-    let (name, check) = checks(&tokens).find(|(name, _)| name.line == line)?;
+    let function = enclosing_function(source, line);
+    let [before, after] = &[source, edited].map(|it| tokens_in(it, function.as_deref()));
+    let edit = Edit { before, after, old: guards(before), new: guards(after) };
+    let check = edit.old.iter().find(|it| it.kind != Kind::Branch && it.name.line == line)?;
 
     // It may have moved, even to another file.
     let count = |of: &Sources, other: &Sources| -> usize {
         let changed = of.iter().filter(|&(file, text)| other.get(file) != Some(text));
-        changed.map(|(_, text)| checks(&tokens_of(text)).filter(|it| it.1 == check).count()).sum()
+        let count =
+            |text| guards(&tokens_of(text)).iter().filter(|it| edit.keeps(check, it)).count();
+        changed.map(|(_, text)| count(text)).sum()
     };
-    if count(new, old) >= count(old, new) {
-        return None;
-    }
-    let [before, after] = [source, edited].map(|it| words_in(it, function.as_deref()));
-    let is_replaced = if ASSERTIONS.contains(&&*name.text) {
-        // Any other fix can keep the assertion.
-        let guards = |words: &[String]| {
-            let all = [&ASSERTIONS[..], &PANICS, &HANDLERS].concat();
-            words.iter().filter(|it| all.contains(&it.as_str())).count()
+    let is_kept = count(new, old) >= count(old, new)
+        || match check.kind {
+            Kind::Panic => edit.replaces(check),
+            _ => edit.handles(&check.condition),
         };
-        guards(&after) >= guards(&before)
-    } else {
-        let mut before = before.iter();
-        !after.iter().all(|word| before.any(|it| it == word))
-    };
-    (!is_replaced).then(|| format!("the `{}!` at {file}:{line}", name.text))
+    (!is_kept).then(|| format!("the `{}!` at {file}:{line}", check.name.text))
 }
 
 fn place_of_panic(failure: &Failure) -> Option<(&str, u32)> {
@@ -54,57 +41,66 @@ fn place_of_panic(failure: &Failure) -> Option<(&str, u32)> {
     Some((file.trim_start_matches("./"), line.parse().ok()?))
 }
 
-struct Token {
-    /// Empty for a pair of brackets, which comes before its contents.
-    text: String,
-    line: u32,
-    depth: usize,
+/// The tokens and the guards of the function that panicked, before and after the edit.
+struct Edit<'a> {
+    before: &'a [Token],
+    after: &'a [Token],
+    old: Vec<Guard<'a>>,
+    new: Vec<Guard<'a>>,
 }
 
-/// This does not recurse, since a farm's user could overflow a worker's stack.
-fn tokens_of(source: &str) -> Vec<Token> {
-    proc_macro2::extra::invalidate_current_thread_spans();
-    let mut open = vec![source.parse::<TokenStream>().unwrap_or_default().into_iter()];
-    let mut tokens = Vec::new();
-    while let Some(innermost) = open.last_mut() {
-        let Some(token) = innermost.next() else {
-            open.pop();
-            continue;
+impl Edit<'_> {
+    /// Whether `other` demands all that `check` did. Its variables may have been renamed.
+    fn keeps(&self, check: &Guard<'_>, other: &Guard<'_>) -> bool {
+        let has = |tokens: &[Token], word: &str| tokens.iter().any(|it| it.text == word);
+        let is_renamed = |word: &str, kept: &[Token], lacking: &[Token]| {
+            word.starts_with(char::is_lowercase)
+                && kept.iter().filter(|it| it.text == word).count() > 1
+                && !has(lacking, word)
         };
-        let (line, depth, mut text) = (token.span().start().line as u32, open.len(), String::new());
-        match token {
-            TokenTree::Group(group) => open.push(group.stream().into_iter()),
-            token => text = token.to_string(),
-        }
-        tokens.push(Token { text, line, depth });
+        let is_same = |(old, new): (&&str, &&str)| {
+            old == new
+                || (is_renamed(old, self.before, self.after)
+                    && is_renamed(new, self.after, self.before))
+        };
+        let Some((start, more)) = other.condition.split_at_checked(check.condition.len()) else {
+            return false;
+        };
+        other.kind == check.kind
+            && (more.is_empty() || (more.starts_with(&["&", "&"]) && !more.contains(&"|")))
+            && check.condition.iter().zip(start).all(is_same)
     }
-    tokens
-}
 
-/// The name of each macro that checks something, with its arguments.
-fn checks(tokens: &[Token]) -> impl Iterator<Item = (&Token, String)> {
-    (0..tokens.len()).filter_map(|place| {
-        let [name, bang, _brackets, rest @ ..] = &tokens[place..] else { return None };
-        let is_check = ASSERTIONS.iter().chain(&PANICS).any(|it| *it == name.text);
-        let arguments = rest.iter().take_while(|it| it.depth > name.depth).map(|it| &*it.text);
-        (is_check && bang.text == "!").then(|| (name, arguments.filter(|it| *it != ",").collect()))
-    })
-}
-
-/// The tokens of the function with this name, or with none, of the whole file.
-fn words_in(source: &str, function: Option<&str>) -> Vec<String> {
-    let tokens = tokens_of(source);
-    let is_in_it = |token: &Token| enclosing_function(source, token.line).as_deref() == function;
-    let mut own = &tokens[..];
-    if let Some(name) = function.and_then(|it| it.rsplit("::").next()) {
-        let begins = |it: &[Token]| it[0].text == "fn" && it[1].text == name && is_in_it(&it[0]);
-        let Some(start) = tokens.windows(2).position(begins) else { return Vec::new() };
-        own = &tokens[start..];
-        let end = own.iter().position(|it| it.depth <= own[0].depth && !is_in_it(it));
-        own = &own[..end.unwrap_or(own.len())];
+    /// Whether a new branch tests all that a condition read, and does more than log.
+    fn handles(&self, condition: &[&str]) -> bool {
+        let count = |all: &[Guard<'_>], branch: &Guard<'_>| {
+            all.iter()
+                .filter(|it| it.kind == Kind::Branch && it.condition == branch.condition)
+                .count()
+        };
+        self.new.iter().any(|it| {
+            it.kind == Kind::Branch
+                && count(&self.new, it) > count(&self.old, it)
+                && (it.body.is_empty() || !actions(it.body).is_empty())
+                && operands(condition).is_subset(&with_definitions(&it.condition, self.after))
+        })
     }
-    let words = own.iter().filter(|it| !["", ",", ";"].contains(&&*it.text));
-    words.map(|it| it.text.clone()).collect()
+
+    /// Whether the branch that led to a panic does something new, or another handles its case.
+    fn replaces(&self, panic: &Guard<'_>) -> bool {
+        let adds = |old: &[Token], new: &[Token]| {
+            let mut old = actions(old).into_iter();
+            !actions(new).into_iter().all(|word| old.any(|it| it == word))
+        };
+        let leads_there = |it: &&Guard<'_>| it.body.iter().any(|it| std::ptr::eq(it, panic.name));
+        let Some(branch) = self.old.iter().rfind(leads_there) else {
+            return adds(self.before, self.after);
+        };
+        let is_alike = |it: &&Guard<'_>| it.condition == branch.condition;
+        let is_new =
+            |new: &Guard<'_>| self.old.iter().filter(is_alike).all(|it| adds(it.body, new.body));
+        self.new.iter().filter(is_alike).any(is_new) || self.handles(&branch.condition)
+    }
 }
 
 #[test]
@@ -126,7 +122,23 @@ fn a_check_is_deleted_unless_it_has_moved_or_its_case_is_handled() {
         (3, &[(ASSERT, "log(entry);"), ("sort();", "if big { sort(); }")], true),
         (3, &[(ASSERT, ""), ("append", "push")], true),
         (4, &[(PANIC, "{}")], true),
+        (3, &[(ASSERT, "if self.count < MAX { self.count += 1; }")], true),
+        (3, &[(ASSERT, "if entry == 0 { return; } self.flush()?;")], true),
+        (3, &[(ASSERT, "assert!(self.is_open());")], true),
+        (3, &[(ASSERT, r#"if entry <= self.last { tracing::warn!("old"); }"#)], true),
+        (3, &[("entry >", "entry >=")], true),
+        (3, &[("self.last", "self.first")], true),
+        (3, &[("self.last", "self.last || self.is_replaying")], true),
+        (4, &[(PANIC, "{}"), ("match", "self.count += 1; match")], true),
+        (4, &[(PANIC, r#"warn!("no file")"#)], true),
         (3, &[("sort", "sort_well")], false),
+        (3, &[("entry", "index")], false),
+        (3, &[("self.last", "self.last && entry < MAX")], false),
+        (3, &[("assert!(", "reprise::always!(host, ")], false),
+        (3, &[("assert!", "ensure!")], false),
+        (3, &[(ASSERT, "let is_new = entry > self.last; if !is_new { return; }")], false),
+        (3, &[(ASSERT, "let Some(gap) = entry.checked_sub(self.last) else { return };")], false),
+        (4, &[(PANIC, "{}"), ("match", "if self.file.is_none() { self.open(); } match")], false),
         (3, &[("out of order", "too old")], false),
         (3, &[(ASSERT, "if entry <= self.last { return; }")], false),
         (3, &[(ASSERT, ""), ("sort();", ASSERT)], false),

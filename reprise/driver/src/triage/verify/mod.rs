@@ -15,6 +15,7 @@ mod comparison;
 pub(super) mod deleted_check;
 mod duel;
 mod extended;
+mod guards;
 mod lenient;
 pub(super) mod origin;
 mod places;

@@ -71,7 +71,7 @@ trait Backend: Send + Sync {
     fn connect(&self) -> Result<Box<dyn Connection>, Error>;
 
     /// As [`Pool::home`].
-    fn home(&self, sql: &mut Sql) -> Result<String, Error>;
+    fn home(&self, sql: &mut Sql, store: &str) -> Result<String, Error>;
 
     fn recall_proxies(&self, _known: &BTreeSet<String>) {}
 
@@ -125,9 +125,10 @@ impl Pool {
         Ok(Pool { backend, idle, busy, freed, writing })
     }
 
-    /// Names where the database is kept. That is the same for all coordinators, and a backup lacks it.
-    pub fn home(&self) -> Result<String, Error> {
-        self.ask(|sql| self.backend.home(sql))
+    /// Names where the database is kept. That is the same for all coordinators, and differs for any copy
+    /// that could reach this store.
+    pub fn home(&self, store: &str) -> Result<String, Error> {
+        self.ask(|sql| self.backend.home(sql, store))
     }
 
     /// Tells it which lists of hosts are known to lead to one server.

@@ -10,6 +10,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
+const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
+
 pub(super) struct Sqlite(PathBuf);
 
 struct Open {
@@ -40,10 +42,18 @@ impl Backend for Sqlite {
         Ok(Box::new(Open { database, translations: HashMap::new() }))
     }
 
-    fn home(&self, _: &mut Sql) -> Result<String, Error> {
-        let file = self.0.metadata().map_err(|it| Error::Unavailable(it.to_string()))?;
+    /// An image of the disk keeps a file's inode and birth. It is then mounted at another path, or on
+    /// another boot. A store that is on the same disk goes with it, so a reboot need not count there.
+    fn home(&self, _: &mut Sql, store: &str) -> Result<String, Error> {
+        let away = |error: std::io::Error| Error::Unavailable(error.to_string());
+        let (file, path) = (self.0.metadata().map_err(away)?, self.0.canonicalize().map_err(away)?);
         let made = file.created().ok().and_then(|it| it.duration_since(UNIX_EPOCH).ok());
-        Ok(format!("{} {}", file.ino(), made.unwrap_or_default().as_nanos()))
+        let boot = match std::fs::metadata(store).is_ok_and(|it| it.dev() == file.dev()) {
+            true => String::new(),
+            false => std::fs::read_to_string(BOOT_ID).unwrap_or_default(),
+        };
+        let made = made.unwrap_or_default().as_nanos();
+        Ok(format!("{} {made} {} {boot}", file.ino(), path.display()))
     }
 
     fn dialect(&self) -> &'static Dialect {

@@ -132,20 +132,12 @@ impl Backend for Postgres {
         };
     }
 
-    /// A dump keeps none of this. A copy of the files keeps all but the port and, if promoted, the timeline.
-    fn home(&self, sql: &mut Sql) -> Result<String, Error> {
-        let query =
-            "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID), current_setting('port')),
-                         CAST(has_function_privilege('pg_control_system()', 'EXECUTE') AS INTEGER)
-                             + CAST(0 AS BIGINT)
+    /// A dump keeps none of this. A copy of the files runs in another server, which started at another time.
+    fn home(&self, sql: &mut Sql, _: &str) -> Result<String, Error> {
+        let query = "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID),
+                         extract(epoch FROM pg_postmaster_start_time()))
                      FROM pg_database WHERE datname = current_database()";
-        let (mut home, may_ask): (String, bool) = sql.one(query, values![])?;
-        if may_ask {
-            let query = "SELECT concat_ws(' ', '', system_identifier,
-                             left(pg_walfile_name(pg_current_wal_lsn()), 8)) FROM pg_control_system()";
-            home += &sql.one::<String>(query, values![])?;
-        }
-        Ok(home)
+        sql.one(query, values![])
     }
 
     fn dialect(&self) -> &'static Dialect {
