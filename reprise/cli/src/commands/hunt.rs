@@ -325,6 +325,13 @@ fn submit<'a>(
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
     farm.remember_name(cx, &status);
+    let branch = Source::branch_of(&submission.source);
+    if branch != Source::branch_of(&status.source) {
+        note(format_args!(
+            "note: this build is of no branch, since the farm follows {branch} of another repository; \
+             if that has moved here, run `hunt --follow` again"
+        ));
+    }
     Ok((follower, status))
 }
 

@@ -1,14 +1,11 @@
 //! What git and CI say of a checkout. An error of git's is never taken for an answer.
 
 use anyhow::{Context, Result, bail};
-use nix::sys::signal::{Signal, killpg};
-use nix::unistd::Pid;
 use reprise_farm::api::{Commit, Source};
 use std::collections::BTreeMap;
-use std::os::unix::process::CommandExt;
 use std::path::Path;
-use std::process::{Command, Stdio};
-use std::time::{Duration, SystemTime};
+use std::process::Command;
+use std::time::SystemTime;
 
 /// Where CI names its job's branch, since it may check out none, that branch's commit, its repository,
 /// and what has started the job.
@@ -16,8 +13,8 @@ const CI_VARIABLES: [[&str; 4]; 2] = [
     ["GITHUB_REF_NAME", "GITHUB_SHA", "GITHUB_REPOSITORY", "GITHUB_EVENT_NAME"],
     ["CI_COMMIT_BRANCH", "CI_COMMIT_SHA", "CI_PROJECT_PATH", "CI_PIPELINE_SOURCE"],
 ];
-/// How long a remote has to answer.
-const PATIENCE: Duration = Duration::from_secs(10);
+
+pub(super) type Parents = BTreeMap<String, Vec<String>>;
 
 /// A directory that may be in a repository.
 #[derive(Clone, Copy)]
@@ -44,9 +41,9 @@ impl Checkout<'_> {
         Ok(Some(Commit { time: i64::from(seconds) * 1000, id }))
     }
 
-    /// As in [`Source::parents`].
-    pub fn parents(self, commit: &str) -> Result<BTreeMap<String, Vec<String>>> {
-        let count = format!("--max-count={}", Source::COMMITS_MAX);
+    /// Those of a commit and its latest ancestors, so many in all.
+    pub fn parents(self, commit: &str, count: usize) -> Result<Parents> {
+        let count = format!("--max-count={count}");
         let mut all = BTreeMap::new();
         for line in self.git(&["rev-list", "--parents", &count, commit, "--"])?.lines() {
             let (id, parents): (_, Vec<String>) = match line.split_once(' ') {
@@ -66,27 +63,20 @@ impl Checkout<'_> {
         Ok(all)
     }
 
-    /// The commit that the remote's branch is at just now, if it tells without a question to the user.
-    pub fn tip(self, branch: &str) -> Option<String> {
-        let Shared::At(name, _) = self.shared(branch).ok()? else {
-            return self.tip_on("origin", branch);
+    /// Its remotes. The first speaks for this branch, so there are none if that tracks one of another name.
+    pub fn remotes(self, branch: &str) -> Result<Vec<String>> {
+        let shared = self.shared(branch)?;
+        let own = match &shared {
+            Shared::At(name, _) => remote_of(name, branch),
+            Shared::NotYet | Shared::Here => Some("origin"),
         };
-        self.tip_on(remote_of(&name, branch)?, branch)
+        let mut all = Vec::from_iter(self.git(&["remote"])?.lines().map(String::from));
+        all.sort_by_key(|it| Some(&**it) != own);
+        Ok(if all.first().map(String::as_str) == own { all } else { Vec::new() })
     }
 
-    fn tip_on(self, remote: &str, branch: &str) -> Option<String> {
-        let name = format!("refs/heads/{branch}");
-        let mut git = self.command(&["ls-remote", "--heads", "--", remote, &name]);
-        git.envs([("GIT_TERMINAL_PROMPT", "0"), ("GCM_INTERACTIVE", "never")]);
-        git.envs([("SSH_ASKPASS", "false"), ("SSH_ASKPASS_REQUIRE", "force")]);
-        git.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::null()).process_group(0);
-        let (child, (sender, answer)) = (git.spawn().ok()?, std::sync::mpsc::channel());
-        let group = Pid::from_raw(child.id().cast_signed());
-        std::thread::spawn(move || sender.send(child.wait_with_output()));
-        let output =
-            answer.recv_timeout(PATIENCE).inspect_err(|_| _ = killpg(group, Signal::SIGKILL));
-        let text = String::from_utf8(output.ok()?.ok()?.stdout).ok()?;
-        text.lines().find_map(|it| Some(it.strip_suffix(&name)?.strip_suffix('\t')?.into()))
+    pub fn is_shallow(self) -> Result<bool> {
+        Ok(self.git(&["rev-parse", "--is-shallow-repository"])? == "true")
     }
 
     /// As in [`Source::tip_at`]. It goes by when git wrote a log, since `GIT_COMMITTER_DATE` sets the
@@ -187,7 +177,7 @@ impl Checkout<'_> {
         self.ask(words)?.with_context(|| format!("`git {}` failed", words.join(" ")))
     }
 
-    fn command(self, words: &[&str]) -> Command {
+    pub fn command(self, words: &[&str]) -> Command {
         let mut git = Command::new("git");
         git.current_dir(self.0).env("LC_ALL", "C").arg("--no-optional-locks").args(words);
         git

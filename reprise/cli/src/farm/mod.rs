@@ -6,6 +6,7 @@ mod connection;
 pub mod corpus;
 mod follower;
 mod records;
+mod remote;
 mod source;
 
 pub use choice::{FarmChoice, NetworkChoice};

@@ -1,7 +1,9 @@
 //! Which commit and branch a build is of, as a farm is told.
 
 use super::checkout::Checkout;
+use super::remote::Remote;
 use crate::build_choice::BuildChoice;
+use crate::show::note;
 use anyhow::{Context, Result, ensure};
 use reprise_farm::api::{Commit, Source};
 use std::collections::BTreeMap;
@@ -61,7 +63,7 @@ impl SourceChoice {
     pub fn add_tip(source: &mut Source, build: &BuildChoice) -> Result<()> {
         let asked = now()?;
         if !(source.is_modified || source.branch.is_empty() || source.parents.is_empty()) {
-            source.tip = Checkout(&directory_of(build)?).tip(&source.branch);
+            ask_remote(source, Checkout(&directory_of(build)?))?;
         }
         if source.tip.is_some() || source.is_reset {
             source.tip_at = asked;
@@ -85,6 +87,30 @@ impl SourceChoice {
     }
 }
 
+fn ask_remote(source: &mut Source, checkout: Checkout<'_>) -> Result<()> {
+    let (branch, names) = (&source.branch, checkout.remotes(&source.branch)?);
+    let remotes = Vec::from_iter(names.iter().map(|name| Remote { checkout, name }));
+    let Some(remote) = remotes.first() else { return Ok(()) };
+    let Some(tip) = remote.tip(branch) else {
+        let remedy = if checkout.is_shallow()? { ", or clone the whole history" } else { "" };
+        note(format_args!(
+            "note: {} does not say where {branch} is, so the farm may leave a fixed finding open; \
+             let `git ls-remote` work without a prompt{remedy}",
+            remote.name
+        ));
+        return Ok(());
+    };
+    if tip != source.commit.id {
+        source
+            .parents
+            .extend(remote.parents(branch, &tip, Source::TIP_COMMITS_MAX).unwrap_or_default());
+    }
+    let count = if source.is_standing { Source::REPOSITORIES_MAX } else { 1 };
+    source.repositories = remotes.iter().take(count).filter_map(|it| it.repository()).collect();
+    source.tip = Some(tip);
+    Ok(())
+}
+
 fn directory_of(build: &BuildChoice) -> Result<PathBuf> {
     let file = std::path::absolute(build.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
     Ok(file.with_file_name(""))
@@ -105,12 +131,16 @@ fn of_no_branch(commit: Commit) -> Source {
         tip,
         tip_at,
         parents: BTreeMap::new(),
+        repositories: Vec::new(),
     }
 }
 
 fn from_git(checkout: Checkout<'_>, name: &str) -> Result<Option<Source>> {
     let Some(commit) = checkout.commit(name)? else { return Ok(None) };
-    Ok(Some(Source { parents: checkout.parents(&commit.id)?, ..of_no_branch(commit) }))
+    Ok(Some(Source {
+        parents: checkout.parents(&commit.id, Source::COMMITS_MAX)?,
+        ..of_no_branch(commit)
+    }))
 }
 
 /// A hash that git cannot look up here counts as made when the farm first hears of it.

@@ -131,10 +131,11 @@ impl Source {
         require(are_hashes, "a commit's ID must be 7 to 64 hexadecimal digits")?;
         require((0..1 << 50).contains(&self.commit.time), "a commit's time is out of range")?;
         require(
-            self.parents.len() <= Self::COMMITS_MAX
+            self.parents.len() <= Self::COMMITS_MAX + Self::TIP_COMMITS_MAX
                 && self.parents.values().all(|it| it.len() <= Self::PARENTS_MAX),
-            "`parents` may have at most 1000 commits, with 16 parents each",
+            "`parents` may have at most 1250 commits, with 16 parents each",
         )?;
+        within(4 << 10, "the list of repositories", &self.repositories)?;
         let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
         require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
         let is_of_branch = !(self.is_modified || self.branch.is_empty());

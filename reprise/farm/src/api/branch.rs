@@ -43,20 +43,61 @@ pub struct Source {
     /// saw this commit become the tip, or 0. That tells a rewritten branch from a slow hunt of what it had.
     #[serde(default)]
     pub tip_at: i64,
-    /// All the parents of the commit and of its latest ancestors. A campaign's status has none.
+    /// All the parents of the commit, the tip and their latest ancestors. A campaign's status has none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parents: BTreeMap<String, Vec<String>>,
+    /// That of the remote which has answered. A standing hunt adds its clone's other remotes, and only
+    /// these then speak for its branch.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub repositories: Vec<Repository>,
+}
+
+/// The end of a repository's path, such as `team/ledger`. A fork has another, and the same repository has
+/// the same over any protocol, and on most mirrors.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Repository(String);
+
+impl Repository {
+    /// The one at a URL. No credentials in that are kept.
+    pub fn at(url: &str) -> Option<Repository> {
+        let path = match url.split_once("://") {
+            Some((_, rest)) => rest.rsplit('@').next()?.split_once('/')?.1,
+            None => url.rsplit(':').next()?,
+        };
+        let path = path.split(['?', '#']).next()?.to_lowercase();
+        let names = path.split('/').map(|it| it.trim_end_matches(".git"));
+        // Azure has the last only in its HTTP addresses.
+        let names = Vec::from_iter(names.filter(|it| !["", ".", "..", "~", "_git"].contains(it)));
+        let end = names[names.len().saturating_sub(2)..].join("/");
+        (1..=255).contains(&end.len()).then_some(Repository(end))
+    }
+
+    /// A server may put a folder before its HTTP paths.
+    fn is(&self, Repository(other): &Repository) -> bool {
+        self.0.rsplit('/').zip(other.rsplit('/')).all(|(one, other)| one == other)
+    }
 }
 
 impl Source {
-    /// The most commits whose [`Source::parents`] are given.
+    /// The most commits whose [`Source::parents`] are given, from the commit on.
     pub const COMMITS_MAX: usize = 1000;
+    /// The same from the tip on.
+    pub const TIP_COMMITS_MAX: usize = 250;
+    /// The most [`Source::repositories`].
+    pub const REPOSITORIES_MAX: usize = 8;
     /// The most parents of each.
     pub const PARENTS_MAX: usize = 16;
 
     /// Whether the remote has named no other tip than this.
     pub fn allows_tip(&self, commit: &Commit) -> bool {
         self.tip.as_ref().is_none_or(|tip| *tip == commit.id)
+    }
+
+    /// Whether its remote is known to be none of a standing hunt's.
+    pub(crate) fn is_foreign_to(&self, standing: &Source) -> bool {
+        let Source { repositories: known, .. } = standing;
+        let is_unknown = |own: &Repository| !known.iter().any(|it| it.is(own));
+        !known.is_empty() && self.repositories.first().is_some_and(is_unknown)
     }
 
     /// The branch that this is a build of, or nothing.
@@ -116,4 +157,20 @@ pub enum Presence {
     AbsentFromBranch,
     /// The runs do not tell.
     Undecided,
+}
+
+#[test]
+fn a_repository_is_the_same_over_any_protocol_and_its_fork_is_another() {
+    let team = Repository("team/ledger".into());
+    for (url, is_it) in [
+        ("https://ann:se/cret@example.org/Team/ledger.git/?token=a/b", true),
+        ("git@example.org:team/ledger.git", true),
+        ("ssh://git@example.org:2222/ledger", true),
+        ("https://example.org/company/team/_git/ledger", true),
+        ("/srv/team/ledger/.git", true),
+        ("git@example.org:ann/ledger.git", false),
+        ("https://example.org/team/ledger-fork", false),
+    ] {
+        assert_eq!(Repository::at(url).unwrap().is(&team), is_it, "{url}");
+    }
 }

@@ -65,7 +65,7 @@ pub(crate) use bounds::{DEPTH_MAX, is_shallow};
 pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
-pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
+pub use branch::{Commit, Comparison, FollowedBranch, Presence, Repository, Source};
 pub(crate) use campaign::whole_name;
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,

@@ -101,10 +101,20 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, is_reset, tip, tip_at, parents) = Default::default();
+            let (is_modified, is_standing, is_reset, tip, tip_at, parents, repositories) =
+                Default::default();
             let (branch, commit) = ("main".into(), commit(number));
-            let mut source =
-                Source { branch, commit, is_modified, is_standing, is_reset, tip, tip_at, parents };
+            let mut source = Source {
+                branch,
+                commit,
+                is_modified,
+                is_standing,
+                is_reset,
+                tip,
+                tip_at,
+                parents,
+                repositories,
+            };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());
             edit(it, &mut source);

@@ -42,6 +42,7 @@ fn source(branch: &str, id: &str, parents: &[&str]) -> Option<Source> {
         tip: None,
         tip_at: 0,
         parents,
+        repositories: Vec::new(),
     })
 }
 

@@ -172,7 +172,10 @@ fn checkout_of(origin: &Repository, commit: &str, depth: u8) -> Repository {
 }
 
 fn source_with_tip(clone: &Repository, is_reset: bool) -> Source {
-    let mut source = Source { is_reset, ..clone.read(Some("main"), None).unwrap().unwrap() };
+    with_tip(clone, Source { is_reset, ..clone.read(Some("main"), None).unwrap().unwrap() })
+}
+
+fn with_tip(clone: &Repository, mut source: Source) -> Source {
     let system = Some(clone.0.path().join("system.toml"));
     SourceChoice::add_tip(&mut source, &BuildChoice { system, ..BuildChoice::default() }).unwrap();
     source
@@ -228,15 +231,83 @@ fn a_branch_is_where_git_has_it_once_that_commit_has_been_hunted() {
     }
 }
 
+struct Farm(Database, TestDatabase);
+
+impl Farm {
+    fn new() -> Farm {
+        let (database, (build, packed)) = (TestDatabase::sqlite(), fake::build("any"));
+        let farm = Database::open(&database.location()).unwrap();
+        farm.store_build("ci", &build, &packed[..]).unwrap();
+        Farm(farm, database)
+    }
+
+    /// Gives the branch that it records for a hunt of this clone, and where `main` is afterwards.
+    fn hunt(&self, clone: &Repository, is_standing: bool) -> (String, String) {
+        let source = Source { is_standing, ..clone.read(Some("main"), None).unwrap().unwrap() };
+        let (source, priority) = (Some(with_tip(clone, source)), Priority::Background);
+        let submission = Submission { source, priority, ..fake::submission("any", "0..1") };
+        let status = self.0.submit("ci", &submission).unwrap();
+        (Source::branch_of(&status.source).into(), self.1.text("SELECT id FROM heads"))
+    }
+}
+
+impl Repository {
+    fn commit(&self, name: &str) -> String {
+        self.git(&format!("commit --allow-empty -m {name}"));
+        self.git("rev-parse HEAD")
+    }
+}
+
 #[test]
-#[should_panic(expected = "the fork speaks for the team")]
-fn known_issue_a_branch_that_tracks_a_fork_passes_for_the_teams() {
-    let team = Repository::new();
-    team.git("commit --allow-empty -m one");
-    let fork = checkout_of(&team, &team.git("rev-parse HEAD"), 99);
-    fork.git("commit --allow-empty -m unmerged");
-    let clone = checkout_of(&fork, &fork.git("rev-parse HEAD"), 99);
-    assert_eq!(clone.branch(&[]), "", "the fork speaks for the team");
+fn a_fork_does_not_speak_for_a_followed_branch() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let shared = team.commit("one");
+    let [fork, of_team] = [(); 2].map(|()| checkout_of(&team, &shared, 99));
+    let of_fork = checkout_of(&fork, &fork.commit("unmerged"), 99);
+    farm.hunt(&of_fork, false);
+    assert_eq!(farm.hunt(&of_team, true), ("main".into(), shared.clone()));
+    assert_eq!(farm.hunt(&of_fork, false), (String::new(), shared.clone()));
+    assert_eq!(farm.hunt(&checkout_of(&fork, &shared, 1), false), ("main".into(), shared));
+    let next = team.commit("two");
+    assert_eq!(farm.hunt(&checkout_of(&team, &next, 1), false), ("main".into(), next));
+}
+
+#[test]
+fn a_late_job_moves_a_branch_only_if_the_remote_still_has_its_commit() {
+    for (depth, filters) in [(1, true), (1, false), (99, true)] {
+        let (origin, farm) = (Repository::new(), Farm::new());
+        origin.git(&format!("config uploadpack.allowFilter {filters}"));
+        let first = origin.commit("first");
+        farm.hunt(&checkout_of(&origin, &first, depth), true);
+        let [kept, dropped] = ["kept", "dropped"].map(|it| origin.commit(it));
+        let jobs = [&dropped, &kept].map(|it| checkout_of(&origin, it, depth));
+        origin.git(&format!("reset --hard {kept}"));
+        let [_, tip] = ["next", "tip"].map(|it| origin.commit(it));
+        assert_eq!(jobs.each_ref().map(|it| farm.hunt(it, false).1), [first, kept.clone()]);
+        assert_eq!(farm.0.contains("pretend", &tip, &kept).unwrap(), Some(true));
+        assert_eq!(Checkout(jobs[1].0.path()).commit(&tip).unwrap(), None);
+    }
+}
+
+#[test]
+fn a_remote_that_wants_a_password_brings_no_prompt() {
+    use std::io::{BufRead, BufReader, Write};
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let clone = clone_of_one_commit();
+    clone.git(&format!("remote set-url origin http://{}/a", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+            let _ = write!(stream, "HTTP/1.0 401 No\r\nWWW-Authenticate: Basic realm=a\r\n\r\n");
+        }
+    });
+    let make = "printf '#!/bin/sh\\ntouch asked' >ask && chmod +x ask && git config http.proxy ''";
+    assert!(
+        Command::new("sh").args(["-c", make]).current_dir(&clone.0).status().unwrap().success()
+    );
+    clone.git("config core.askPass ./ask");
+    assert_eq!(source_with_tip(&clone, false).tip, None);
+    assert!(!clone.0.path().join("asked").exists());
 }
 
 #[test]

@@ -56,6 +56,11 @@ impl Ancestry {
         }
     }
 
+    /// Whether a commit's parents have been read. All are, once a question has had no answer.
+    pub fn has_parents(&self, commit: &str) -> bool {
+        self.graph.find(commit).is_some_and(|it| self.graph.parents[it].is_some())
+    }
+
     /// Whether `commit` comes after `other` in one line. Their times decide only if that is not known.
     pub fn follows(
         &mut self,

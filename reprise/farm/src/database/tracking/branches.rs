@@ -42,11 +42,39 @@ pub(super) struct Head {
     pub standing: Option<FarmId>,
 }
 
+/// A submission's source, as the farm takes it. A fork's branch is not the followed one of that name, so
+/// its remote's word counts for nothing, and a commit that only it has is of no branch.
+pub(in crate::database) fn believed_source(
+    sql: &mut Sql,
+    Submission { catalog, source, .. }: &Submission,
+) -> Result<Option<Source>, Error> {
+    let Some(hunt) = source.as_ref().filter(|it| !it.is_standing && !it.repositories.is_empty())
+    else {
+        return Ok(source.clone());
+    };
+    let query = "SELECT state FROM followed JOIN progress ON campaign = model
+                 WHERE system = $1 AND branch = $2";
+    let model = sql.maybe::<Json<Progress>>(query, values![&*catalog.system, &*hunt.branch])?;
+    if !model.and_then(|it| it.0.source).is_some_and(|it| hunt.is_foreign_to(&it)) {
+        return Ok(source.clone());
+    }
+    if hunt.is_reset {
+        return Err(Error::Invalid(format!(
+            "the farm follows {} of another repository; reset it from a clone of that",
+            hunt.branch
+        )));
+    }
+    let is_shared = Commits::of(catalog, &hunt.branch).is_in_head(sql, &hunt.commit)? == Some(true);
+    let is_modified = hunt.is_modified || !is_shared;
+    Ok(Some(Source { is_modified, tip: None, tip_at: 0, ..hunt.clone() }))
+}
+
 /// Records where the build of a campaign that is starting came from, and gives that as it is kept.
 pub(in crate::database) fn note_source(
     sql: &mut Sql,
     (campaign, owner): (FarmId, &str),
-    Submission { key, build_id, catalog, source, .. }: &Submission,
+    Submission { key, build_id, catalog, .. }: &Submission,
+    source: &Option<Source>,
 ) -> Result<Option<Source>, Error> {
     let (system, branch) = (&*catalog.system, Source::branch_of(source));
     let Some(mut source) = source.clone() else { return Ok(None) };
@@ -175,6 +203,7 @@ impl Branch {
                 tip: None,
                 tip_at: 0,
                 parents: BTreeMap::new(),
+                repositories: Vec::new(),
             }),
         })
     }

@@ -16,11 +16,20 @@ pub(super) struct Commits<'a> {
     pub ancestry: Ancestry,
     /// Once it has been read.
     head: Option<Pointer>,
+    /// Likewise.
+    is_head_in_doubt: Option<bool>,
 }
 
 impl<'a> Commits<'a> {
     pub fn new(system: &'a str, branch: &'a str, package: &'a str) -> Commits<'a> {
-        Commits { system, branch, package, ancestry: Ancestry::of(system), head: None }
+        Commits {
+            system,
+            branch,
+            package,
+            ancestry: Ancestry::of(system),
+            head: None,
+            is_head_in_doubt: None,
+        }
     }
 
     pub fn of(catalog: &'a Catalog, branch: &'a str) -> Commits<'a> {
@@ -41,12 +50,12 @@ impl<'a> Commits<'a> {
             Commit { time: self.first_time(sql, source, campaign)?, ..source.commit.clone() };
         // A clock that is fast must not outdate the hunts to come.
         let tip_at = source.tip_at.min(read::farm(sql)?.1);
-        let head = match self.pointer(sql)?.filter(|_| !source.is_reset) {
+        let (head, is_confirmed) = match self.pointer(sql)?.filter(|_| !source.is_reset) {
             Some(old) => {
                 let hunt = Source { commit: commit.clone(), tip_at, ..source.clone() };
-                old.after(sql, &mut self, &hunt)?
+                (old.after(sql, &mut self, &hunt)?, old.is_confirmed_by(sql, &hunt)?)
             }
-            None => commit.clone(),
+            None => (commit.clone(), true),
         };
         // A commit's build is replaced only once it has been deleted.
         sql.change(
@@ -58,7 +67,7 @@ impl<'a> Commits<'a> {
         if source.is_reset {
             self.forget_those_after(sql, &commit)?;
         }
-        if source.is_reset || !self.is_head(sql, &head)? {
+        if is_confirmed || !self.is_head(sql, &head)? {
             sql.change(
                 "INSERT INTO heads VALUES ($1, $2, $3, $4, $5, $6)
                  ON CONFLICT (system, branch, package) DO UPDATE SET id = $4, tip_at = $5, since = $6",
@@ -147,6 +156,14 @@ impl<'a> Commits<'a> {
         Ok(self.head(sql)?.is_some_and(|it| it.id == commit.id))
     }
 
+    /// As [`Pointer::is_in_doubt`].
+    pub fn is_head_in_doubt(&mut self, sql: &mut Sql) -> Result<bool, Error> {
+        if let (None, Some(head)) = (self.is_head_in_doubt, self.pointer(sql)?) {
+            self.is_head_in_doubt = Some(head.is_in_doubt(sql, &mut self.ancestry)?);
+        }
+        Ok(self.is_head_in_doubt == Some(true))
+    }
+
     /// Whether the head contains a commit, if that is known.
     pub fn is_in_head(&mut self, sql: &mut Sql, commit: &Commit) -> Result<Option<bool>, Error> {
         let Some(head) = self.head(sql)? else { return Ok(Some(false)) };
@@ -161,22 +178,29 @@ impl<'a> Commits<'a> {
         }
     }
 
-    /// Whether a commit that the head contains comes after another of the branch. Across a gap it need
-    /// not, whatever their times, if the remote had left the head by the time of the other's hunt.
+    /// Whether a commit that the head contains comes after another of the branch. Across a gap their
+    /// times are not enough, since it may be the other's ancestor.
     pub fn is_after(
         &mut self,
         sql: &mut Sql,
         commit: &Commit,
         other: &Commit,
     ) -> Result<bool, Error> {
-        if self.is_in_head(sql, other)?.is_none()
-            && let (Some(head), Some((.., first))) = (self.pointer(sql)?, self.find(sql, other)?)
-            && first > head.since
-            && read::progress(sql, first)?.source.is_some_and(|it| !it.allows_tip(&head.commit))
-        {
-            return Ok(false);
+        let follows = self.ancestry.follows(sql, commit, other)?;
+        if !follows || self.ancestry.contains(sql, &commit.id, &other.id)?.is_some() {
+            return Ok(follows);
         }
-        self.ancestry.follows(sql, commit, other)
+        let (Some(head), Some((.., first))) = (self.pointer(sql)?, self.find(sql, other)?) else {
+            return Ok(false);
+        };
+        let has_remote_left = first > head.since
+            && read::progress(sql, first)?.source.is_some_and(|it| !it.allows_tip(&head.commit));
+        Ok(!has_remote_left
+            && (head.is_seen_after(sql, first)?
+                || self.ancestry.contains(sql, &other.id, &commit.id)? == Some(false)
+                // Where git has named no parents, the order of the hunts is the user's word.
+                || !self.ancestry.has_parents(&commit.id)
+                || !self.ancestry.has_parents(&other.id)))
     }
 
     /// A commit's time, its build and its first campaign, if it was hunted on the branch.

@@ -27,6 +27,9 @@ impl Pointer {
         commits: &mut Commits<'_>,
         hunt: &Source,
     ) -> Result<Commit, Error> {
+        if hunt.is_standing && self.source(sql)?.is_some_and(|it| it.is_foreign_to(hunt)) {
+            return Ok(hunt.commit.clone());
+        }
         if let Some(tip) = hunt.tip.as_ref().filter(|_| hunt.tip_at >= self.tip_at) {
             let mut tip = Commit { id: tip.clone(), time: hunt.commit.time };
             let known = commits.find(sql, &tip)?;
@@ -68,10 +71,22 @@ impl Pointer {
         hunt: &Source,
     ) -> Result<bool, Error> {
         let (head, commit, voucher) = (&self.commit, &hunt.commit, self.voucher(sql)?);
+        if let Some(tip) = &hunt.tip
+            && !commits
+                .ancestry
+                .contains(sql, tip, &commit.id)?
+                .unwrap_or(!hunt.parents.contains_key(tip))
+        {
+            return Ok(false);
+        }
         let tip_at = if hunt.allows_tip(commit) { hunt.tip_at } else { 0 };
-        let is_outdated = voucher.is_some() && tip_at.max(commit.time) <= self.tip_at;
-        if commits.ancestry.contains(sql, &commit.id, &head.id)? == Some(true) {
-            return Ok(!(is_outdated && voucher.is_some_and(|it| it.is_reset)));
+        let is_reset = voucher.as_ref().is_some_and(|it| it.is_reset);
+        let mut is_outdated = voucher.is_some() && tip_at.max(commit.time) <= self.tip_at;
+        match commits.ancestry.contains(sql, &commit.id, &head.id)? {
+            Some(true) => return Ok(!(is_outdated && is_reset)),
+            // It may lie beyond a gap, and have been pushed long after it was made.
+            None => is_outdated &= is_reset || tip_at > 0,
+            Some(false) => {}
         }
         let is_new = commits.find(sql, commit)?.is_none();
         let seems_later = (commit.time, tip_at) >= (head.time, self.tip_at);
@@ -88,10 +103,39 @@ impl Pointer {
         })
     }
 
-    /// The source that moved it here, unless that was by inference.
+    /// Whether a hunt is the first to have the remote's word that the branch is here.
+    pub fn is_confirmed_by(&self, sql: &mut Sql, hunt: &Source) -> Result<bool, Error> {
+        Ok(hunt.tip.as_ref() == Some(&self.commit.id)
+            && hunt.tip_at >= self.tip_at
+            && self.voucher(sql)?.is_none())
+    }
+
+    /// Whether the remote was at a commit that is not known to contain this one, and may have replaced it.
+    pub fn is_in_doubt(&self, sql: &mut Sql, ancestry: &mut Ancestry) -> Result<bool, Error> {
+        match self.source(sql)?.filter(|it| !it.is_reset).and_then(|it| it.tip) {
+            Some(tip) => Ok(ancestry.contains(sql, &tip, &self.commit.id)? != Some(true)),
+            None => Ok(false),
+        }
+    }
+
+    /// Whether the branch was seen to be here after it was at the commit of this campaign.
+    pub fn is_seen_after(&self, sql: &mut Sql, campaign: FarmId) -> Result<bool, Error> {
+        let is_earlier = |it: Source| {
+            (1..=self.tip_at).contains(&it.tip_at) || it.tip.as_ref() == Some(&self.commit.id)
+        };
+        Ok(self.tip_at > 0
+            && (campaign < self.since
+                || read::progress(sql, campaign)?.source.is_some_and(is_earlier)))
+    }
+
+    /// The source that moved it here.
+    fn source(&self, sql: &mut Sql) -> Result<Option<Source>, Error> {
+        Ok(read::progress(sql, self.since)?.source)
+    }
+
+    /// The same, unless that was by inference.
     fn voucher(&self, sql: &mut Sql) -> Result<Option<Source>, Error> {
-        let source = read::progress(sql, self.since)?.source;
-        Ok(source.filter(|it| it.is_reset || it.tip.as_ref() == Some(&self.commit.id)))
+        Ok(self.source(sql)?.filter(|it| it.is_reset || it.tip.as_ref() == Some(&self.commit.id)))
     }
 
     /// A hunt may have filled the gap between this and a commit that only seemed earlier.

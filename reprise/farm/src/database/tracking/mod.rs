@@ -18,7 +18,7 @@ mod sightings;
 
 pub(super) use ancestry::Ancestry;
 pub use announcements::Announcement;
-pub(super) use branches::{followed, note_source};
+pub(super) use branches::{believed_source, followed, note_source};
 pub(super) use read::{fixes_on, latest_findings, verified_fix};
 
 use crate::api::{FarmId, FindingChange, TrackedFinding};

@@ -276,7 +276,7 @@ impl Row {
         self.users.values().all(|had| had.rechecked.is_some_and(|(_, is_closed)| is_closed))
     }
 
-    /// Whether it is open, the head is known to contain this commit, and it has shown only on earlier or
+    /// Whether it is open, the branch is known to contain this commit, and it has shown only on earlier or
     /// lost ones.
     pub fn may_be_fixed_by(
         &self,
@@ -288,6 +288,7 @@ impl Row {
             return Ok(false);
         };
         match commits.has(sql, last)? {
+            _ if commits.is_head_in_doubt(sql)? => Ok(false),
             true => Ok(commits.is_in_head(sql, commit)? == Some(true)
                 && commits.is_after(sql, commit, last)?),
             false => commits.is_head(sql, commit),

@@ -79,13 +79,14 @@ impl Transaction<'_> {
         self.farm.campaigns += 1;
         let id = FarmId(self.farm.campaigns);
         self.campaigns.insert(id, progress);
-        let (build, branch) = (build_id.as_str(), Source::branch_of(&submission.source));
-        let revision = submission.source.as_ref().map_or("", |it| &it.commit.id);
+        let source = tracking::believed_source(self.sql, submission)?;
+        let (build, branch) = (build_id.as_str(), Source::branch_of(&source));
+        let revision = source.as_ref().map_or("", |it| &it.commit.id);
         self.sql.change(
             "INSERT INTO campaigns VALUES ($1, $2, $3, $4, $5, $6, $7, $8, $9)",
             values![id, owner, &*key.0, build, system, Json(goal), Json(catalog), branch, revision],
         );
-        let source = tracking::note_source(self.sql, (id, owner), submission)?;
+        let source = tracking::note_source(self.sql, (id, owner), submission, &source)?;
         self.campaigns.row(id).source = source;
         tracking::note_change(self.sql, id, false);
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");

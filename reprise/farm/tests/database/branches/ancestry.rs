@@ -91,9 +91,18 @@ fn with_a_gap_and_a_wrong_clock(database: TestDatabase) -> Team {
 }
 
 #[test]
-#[should_panic(expected = "fixed by an ancestor")]
-fn known_issue_times_order_commits_across_a_gap_if_no_remote_can_be_asked() {
+fn times_alone_close_no_finding_across_a_gap() {
     let team = with_a_gap_and_a_wrong_clock(TestDatabase::sqlite());
+    assert!(team.on("main").fix.is_none(), "fixed by an ancestor");
+}
+
+#[test]
+#[should_panic(expected = "fixed by an ancestor")]
+fn known_issue_hashes_that_no_clone_has_count_in_the_order_of_their_hunts() {
+    let mut team = Team::new(TestDatabase::sqlite());
+    team.follow(0);
+    team.job(3, &[3], (10, 0));
+    team.job(1, &[1], (12, 0));
     assert!(team.on("main").fix.is_none(), "fixed by an ancestor");
 }
 

@@ -11,6 +11,8 @@ on_both_databases!(
     the_remote_orders_commits_across_a_gap,
     a_branch_moves_on_though_no_hunt_is_of_its_tip,
     a_remote_that_lags_does_not_take_a_branch_back,
+    a_commit_fixes_nothing_until_the_remote_is_known_to_have_it,
+    a_job_that_cannot_ask_moves_a_vouched_head_across_a_gap,
     a_fix_that_is_lost_or_undone_closes_nothing_on_other_branches,
     the_standing_hunt_reopens_a_finding_whose_fix_is_reverted,
     a_colleagues_ignore_does_not_hold_back_the_news,
@@ -109,6 +111,34 @@ fn a_branch_moves_on_though_no_hunt_is_of_its_tip(database: TestDatabase) {
         team.vouched(2, &[number, if number == 20 { 1 } else { number - 1 }], number + 1);
         assert_eq!(team.head(), commit(number).id);
     }
+}
+
+fn a_commit_fixes_nothing_until_the_remote_is_known_to_have_it(database: TestDatabase) {
+    // The second hunt is of the tip, or finds that the remote is back at the fix.
+    for (database, history) in [(database, [20, 8]), (TestDatabase::sqlite(), [8, 3])] {
+        let mut team = following(database);
+        team.vouched(3, &[3, 0], 3);
+        team.vouched(8, &[8, 3], 20);
+        assert_eq!(team.news(), ["found", "bisected"]);
+        team.vouched(8, &history, history[0]);
+        assert_eq!(team.news(), ["fixed"]);
+    }
+}
+
+fn a_job_that_cannot_ask_moves_a_vouched_head_across_a_gap(database: TestDatabase) {
+    let mut team = following(database);
+    team.vouched(3, &[3, 0], 3);
+    // The first is of another line, which the head may have replaced.
+    for (history, head) in [([20, 0], 3), ([22, 21], 22)] {
+        team.submit("ci", 8, |_, it| {
+            (it.commit, it.parents) = (commit(history[0]), line(&history))
+        });
+        team.work();
+        assert_eq!(team.head(), commit(head).id);
+    }
+    team.submit("bob", 8, |_, it| (it.is_modified, it.parents) = (true, line(&[22, 21, 3])));
+    (0..2).for_each(|_| team.work());
+    assert_eq!(team.news(), ["found", "bisected", "fixed"]);
 }
 
 fn a_remote_that_lags_does_not_take_a_branch_back(database: TestDatabase) {
