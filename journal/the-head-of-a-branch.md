@@ -23,3 +23,8 @@ Two stricter designs failed on paper. If a remote could take the head back to an
 ## What it costs, and what is left
 
 One `git ls-remote` for each hunt of a branch, or up to 10 s if the remote is silent. Where none can be asked, the old inference remains, and wrong times across a gap still mislead it. A fork that a user's branch tracks is believed as if it were the team's.
+
+## A second check
+
+Another outside check showed that one decision did two jobs: which build to hunt, and which commit may close a finding. A strict rule left the head behind ([heads-5](bugs/heads-5-head-stays-behind.md)), and a lax one announced false fixes ([heads-4](bugs/heads-4-late-job-of-a-dropped-fix.md)).
+They are now apart. The head may move on a guess, which at worst hunts the wrong build for a while. [Closing needs evidence](bugs/fixed-by-its-ancestor.md). A late job fetches the ancestry of the tip, and [a fork's word does not count](bugs/fork-passes-for-the-team.md).

@@ -1,9 +1,10 @@
 //! The borrower's side of a loan of cores. [`LoanTerms`] says what a loan is.
 
-use crate::api::{Client, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
+use crate::api::{Client, LentRun, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
 use reprise_driver::runner::{BuildId, Run, RunError};
 use reprise_driver::triage::{Lender, RunMode};
 use reprise_plan::{FailureKind, Plan};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,8 +14,8 @@ const POLL: Duration = Duration::from_millis(100);
 const SLOW_POLL: Duration = Duration::from_secs(1);
 /// The cores are given back when no run has been under way for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
-/// The borrower repeats one lent run in so many, and more of the first. Its one core must keep up with
-/// the most helpers that it can have.
+/// The borrower repeats one lent run in so many, more of the first, and the first of each worker. Its one
+/// core must keep up with the most helpers that it can have.
 const REPEAT_EVERY: u64 = 2 * LoanTerms::CORES_MAX as u64;
 
 /// How many cores a borrower has, and how many it asks for.
@@ -47,6 +48,8 @@ struct State {
     orders: u64,
     /// The runs that the farm has made, and their CPU time.
     borrowed: (u64, Duration),
+    /// The workers of which a pass has been repeated, on each build.
+    tried: BTreeSet<(i64, BuildId)>,
 }
 
 impl Loan {
@@ -97,7 +100,7 @@ impl Loan {
         Some(state.orders)
     }
 
-    fn order(&self, number: u64, order: &Order) -> Option<Run> {
+    fn order(&self, number: u64, order: &Order) -> Option<LentRun> {
         let text = serde_json::to_string(order).ok().filter(|it| it.len() <= ORDER_BYTES_MAX)?;
         let request = LoanRequest::Order((number, text));
         loop {
@@ -116,16 +119,19 @@ impl Loan {
     ) -> Result<Run, RunError> {
         let mut lent = None;
         if let Some(number) = self.take_core(true) {
-            lent = self.order(number, order);
-            let mut count = 0;
+            let (answer, mut is_repeated) = (self.order(number, order), false);
             self.change(|state| {
                 state.lent_busy -= 1;
-                if let Some(run) = &lent {
-                    count = state.borrowed.0 + 1;
+                if let Some(LentRun { worker, run }) = &answer {
+                    let count = state.borrowed.0 + 1;
                     state.borrowed = (count, state.borrowed.1 + run.cpu);
+                    is_repeated = (run.failure.is_none()
+                        && state.tried.insert((*worker, order.build.clone())))
+                        || count.is_power_of_two()
+                        || count.is_multiple_of(REPEAT_EVERY);
                 }
             });
-            let is_repeated = count.is_power_of_two() || count.is_multiple_of(REPEAT_EVERY);
+            lent = answer.map(|it| it.run);
             match lent {
                 Some(run) if !is_repeated => return Ok(run),
                 _ => self.take_core(false),
@@ -232,11 +238,13 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
     };
     let database = crate::fixtures::TestDatabase::sqlite();
     let ((_coordinator, client), build) = (crate::fixtures::serve(&database), BuildId::of(&[]));
-    for lent_hash in [1, 2] {
+    // The third run is in no sample, but is its worker's first.
+    for (runs_before, lent_hash) in [(0, 1), (0, 2), (2, 1), (2, 2)] {
         let key = crate::api::Key::random();
         let helper = client.with_token(&key);
         let terms = LoanTerms { key, build: build.clone(), other_build: None, campaign: None };
         let loan = Loan::open(&client, terms, Cores { own: 1, wanted: 1, after: Duration::ZERO });
+        loan.change(|state| state.borrowed.0 = runs_before);
         // Its own core is busy until the helper has the order.
         loan.take_core(false);
         let result = std::thread::scope(|scope| {
@@ -245,7 +253,10 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
                 let next = || helper.about_loan(&LoanRequest::Next(lease, None));
                 while !matches!(next(), Ok(LoanReply::Order(_))) {}
                 loan.change(|state| state.own_free += 1);
-                let answer = (1, serde_json::to_string(&run(lent_hash)).unwrap());
+                let answer = (
+                    1,
+                    serde_json::to_string(&LentRun { worker: 7, run: run(lent_hash) }).unwrap(),
+                );
                 helper.about_loan(&LoanRequest::Leave(lease, Some(answer))).unwrap();
             });
             let plan = crate::fixtures::fake::plan(reprise_plan::Seed(0));

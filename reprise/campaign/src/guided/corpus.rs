@@ -415,3 +415,21 @@ fn a_corpus_keeps_no_more_memory_than_it_says_and_can_be_cut_to_size() {
     assert!(corpus.shrink_to(500_000) <= 500_000 && (5..50).contains(&corpus.len()));
     assert_eq!(corpus.known.len(), corpus.len());
 }
+
+#[test]
+#[should_panic(expected = "no core replays some")]
+fn known_issue_the_cores_of_a_farm_leave_some_old_plans_unreplayed() {
+    let entry = |feature: u64| {
+        let entry = serde_json::json!({
+            "plan": [feature], "features": [feature], "events": 1, "build": BuildId::of(b"old"),
+            "trace_hash": "00", "fingerprint": "", "change": "not_compared", "confirmed": true,
+        });
+        serde_json::from_str(&entry.to_string()).unwrap()
+    };
+    let replays = (0..8).flat_map(|_| {
+        let mut corpus = Corpus { replays_one_in: 8, ..Corpus::new(&BuildId::of(b"new")) };
+        corpus.merge((0..100).map(entry));
+        corpus.to_replay
+    });
+    assert_eq!(replays.collect::<HashSet<_>>().len(), 100, "no core replays some");
+}

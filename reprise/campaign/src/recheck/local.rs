@@ -98,6 +98,21 @@ impl LocalRechecker<'_> {
         Ok(self.run_occurrences(&lacked, task)?)
     }
 
+    /// Runs a task here, and says whether all of it has run and passed. A farm then need not.
+    pub fn passes(&self, task: &RecheckTask) -> Result<bool, Error> {
+        let recheck = self.run_whole(task.clone())?;
+        Ok(recheck.error.is_none() && recheck.remaining.is_empty())
+    }
+
+    fn run_whole(&self, mut task: RecheckTask) -> Result<Recheck, Error> {
+        EarlierBuilds::of(std::slice::from_ref(&task), self.builds).expand(&mut task);
+        let mut recheck = task.run(self.goal, &mut Runner::new(self.build), |_| true)?;
+        while recheck.backlog.is_due() {
+            self.advance(&mut recheck, &|_| true)?;
+        }
+        Ok(recheck)
+    }
+
     fn run_occurrences(
         &self,
         lacked: &BTreeSet<String>,
@@ -108,11 +123,7 @@ impl LocalRechecker<'_> {
         if !here.backlog.is_due() {
             return Ok(());
         }
-        EarlierBuilds::of(std::slice::from_ref(&here), self.builds).expand(&mut here);
-        let mut recheck = here.run(self.goal, &mut Runner::new(self.build), |_| true)?;
-        while recheck.backlog.is_due() {
-            self.advance(&mut recheck, &|_| true)?;
-        }
+        let recheck = self.run_whole(here)?;
         if recheck.reproduced_as.is_some() {
             return Ok(());
         }

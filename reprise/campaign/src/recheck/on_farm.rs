@@ -1,6 +1,7 @@
 //! What a farm's recheck tells a state directory of failures that this may have no copies of.
 
 use super::Covered;
+use super::evidence::campaign_name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -14,6 +15,9 @@ pub struct OnFarm {
     named: BTreeMap<String, u64>,
     /// How many the others had.
     earlier: u64,
+    /// The whole names of the campaigns that had passed when it came.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub late_in: Vec<String>,
 }
 
 impl OnFarm {
@@ -21,7 +25,13 @@ impl OnFarm {
     pub fn of<'a>(occurrences: impl Iterator<Item = (&'a str, u64)>) -> OnFarm {
         let mut failing = occurrences.filter(|&(_, failures)| failures > 0);
         let named = failing.by_ref().take(NAMES_MAX).map(|(name, it)| (name.into(), it)).collect();
-        OnFarm { named, earlier: failing.map(|(_, failures)| failures).sum() }
+        OnFarm { named, earlier: failing.map(|(_, failures)| failures).sum(), late_in: Vec::new() }
+    }
+
+    /// With the occurrences that came after their campaigns had passed.
+    pub fn with_late<'a>(self, occurrences: impl Iterator<Item = &'a str>) -> OnFarm {
+        let late_in = occurrences.take(NAMES_MAX).map(|it| campaign_name(it).into()).collect();
+        OnFarm { late_in, ..self }
     }
 
     /// How many there are.

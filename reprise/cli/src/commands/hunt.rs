@@ -318,6 +318,10 @@ fn submit<'a>(
         rechecker.run_what_a_farm_lacks(&mut has, task)?;
     }
     submission.shorten_samples();
+    submission.shed_rechecks(|task| {
+        let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
+        rechecker.passes(task)
+    })?;
     submission.check().map_err(anyhow::Error::msg)?;
     farm.upload_earlier_builds(cx, &submission);
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.

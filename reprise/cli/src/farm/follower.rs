@@ -7,6 +7,7 @@ use anyhow::Result;
 use reprise_campaign::{CampaignId, Notice, Progress, Report, State, Verdict};
 use reprise_farm::api::{Client, Error, Status};
 use reprise_plan::Seed;
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 const POLL: Duration = Duration::from_millis(400);
@@ -56,25 +57,38 @@ impl<'a> Follower<'a> {
                 "lost sight of {id} (`{follow}` follows it again, and `{cancel}` stops it)"
             ))
         })?;
-        if let Err(error) = self.revise_earlier_passes(state) {
+        if let Err(error) = self.revise_earlier_passes(state, campaign.id) {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
         }
         Ok(campaign.id)
     }
 
     /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made
-    /// again, and the user is told.
-    fn revise_earlier_passes(&self, state: &State) -> Result<()> {
+    /// again, and the user is told. With no copy, they are told for as long as its finding is open.
+    fn revise_earlier_passes(&self, state: &State, latest: CampaignId) -> Result<()> {
         let (cx, farm) = (self.cx, self.farm);
+        let open = state.rechecks(latest)?.into_iter().filter(|it| it.is_news());
+        let mut untold = BTreeSet::from_iter(open.flat_map(|it| it.on_farm.late_in));
         let mut reopened = farm.client.campaigns()?;
+        for name in &untold {
+            reopened.extend(farm.status_of(name)?);
+        }
         reopened.retain(|it| it.reopened && it.finished);
-        if reopened.is_empty() {
+        if reopened.is_empty() && untold.is_empty() {
             return Ok(());
         }
+        let warn = |name: &str| {
+            let report = cx.command(format_args!("report {name} --farm {}", farm.url));
+            note(format_args!(
+                "warning: {name} had passed, but a worker that was cut off has since reported a \
+                 failure; `{report}` shows it"
+            ));
+        };
         let has_passed = |id| Report::read(state, id).map(|it| it.verdict() == Verdict::Passed);
         for copy in state.campaigns()? {
             let Some(origin) = state.origin(copy.id) else { continue };
             let name = &origin.name;
+            untold.remove(name);
             let is_it = |it: &&Status| {
                 it.is_called(name)
                     && (it.submitted, &it.build_id) == (origin.submitted, &copy.build_id)
@@ -83,13 +97,10 @@ impl<'a> Follower<'a> {
                 && has_passed(copy.id)?
                 && !has_passed(farm.copy(cx, state, status, &[])?.id)?
             {
-                let report = cx.command(format_args!("report {name}"));
-                note(format_args!(
-                    "warning: {name} had passed, but a worker that was cut off has since reported a \
-                     failure; `{report}` shows it"
-                ));
+                warn(name);
             }
         }
+        untold.iter().for_each(|name| warn(name));
         Ok(())
     }
 

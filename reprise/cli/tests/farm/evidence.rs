@@ -281,3 +281,25 @@ fn a_whole_fix_is_fixed_beside_another_bug_of_its_property() {
         cluster.json((finding["symptom"] == "s1").into(), &verify);
     }
 }
+
+#[test]
+fn findings_that_do_not_fit_in_a_submission_are_rechecked_before_it() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    workdir.json(1, &format!("hunt {old} --seeds 0..1 --no-shrink -j1"));
+    // Each has a lot of its own, and a plan of 700 kB.
+    let copies =
+        "WITH RECURSIVE numbers (n) AS (SELECT 0 UNION SELECT n + 1 FROM numbers WHERE n < 9)
+        INSERT INTO findings SELECT campaign, json_quote('F-' || n), json_set(finding, '$.id', 'F-' || n,
+            '$.plan.settings.lot', n, '$.plan.note', hex(zeroblob(350000))), seeds FROM findings, numbers";
+    let results = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    results.execute_batch(copies).unwrap();
+    let sound = cluster.json(0, &format!("hunt {clean} --seeds 1..2"));
+    let is_shed =
+        |lot: &u8| list(&sound["rechecks"]).iter().all(|it| it["id"] != format!("F-{lot}"));
+    let lot = (0..10).find(is_shed).unwrap();
+    let rest =
+        workdir.plant("rest", &[&ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1))]);
+    cluster.json(1, &format!("hunt {rest} --seeds 1..2 --no-shrink"));
+}

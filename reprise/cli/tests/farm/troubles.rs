@@ -292,6 +292,17 @@ fn the_next_hunt_tells_of_a_failure_that_came_after_an_earlier_one_had_passed() 
 }
 
 #[test]
+fn a_hunt_from_an_empty_state_directory_tells_of_it_too() {
+    let cluster = Cluster::on_sqlite();
+    let (hunt, _worker) = hunt_with_a_late_failure(&cluster);
+    let warning = format!("{} had passed", text(&hunt.json(0)["campaign"]));
+    let (next, bob) =
+        ("hunt --build CLEAN --seeds 1..2 --state", cluster.make_token("bob", "user"));
+    assert!(cluster.run(&format!("{next} ci")).errors().contains(&warning));
+    assert!(!cluster.start_as(&bob, &format!("{next} bob")).finish().errors().contains(&warning));
+}
+
+#[test]
 fn a_hunt_that_is_stopped_by_too_many_ignored_failures_does_not_pass() {
     let cluster = Cluster::on_sqlite();
     let _worker = cluster.work("east");

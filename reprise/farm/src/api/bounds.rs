@@ -94,6 +94,22 @@ impl Submission {
         }
     }
 
+    /// Leaves out the oldest rechecks that are `needless`, until the rest fit in a request.
+    pub fn shed_rechecks<E>(
+        &mut self,
+        mut needless: impl FnMut(&RecheckTask) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        for place in (0..self.rechecks.len()).rev() {
+            if self.rechecks.len() <= Self::RECHECKS_MAX && self.check_size_of_rechecks().is_ok() {
+                break;
+            }
+            if needless(&self.rechecks[place])? {
+                self.rechecks.remove(place);
+            }
+        }
+        Ok(())
+    }
+
     fn check_size_of_rechecks(&self) -> Result<(), String> {
         within(6 << 20, "the list of earlier findings' plans", &self.rechecks)
     }

@@ -6,7 +6,7 @@
 //! itself that the farm does not. See journal/borrowing-cores.md.
 
 use crate::api::{FarmId, Key, LeaseId};
-use reprise_driver::runner::BuildId;
+use reprise_driver::runner::{BuildId, Run};
 use reprise_driver::triage::RunMode;
 use reprise_plan::Plan;
 use serde::{Deserialize, Serialize};
@@ -43,7 +43,15 @@ pub(crate) struct Order {
     pub mode: RunMode,
 }
 
-/// The number of an order, and its [`Order`] or its run as JSON.
+/// An order's run. A coordinator passes it on as text.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LentRun {
+    /// Tells the worker that made it from others.
+    pub worker: i64,
+    pub run: Run,
+}
+
+/// The number of an order, and its [`Order`] or its [`LentRun`] as JSON.
 pub(crate) type Numbered = (u64, String);
 
 /// What is said to the coordinator that has a loan.

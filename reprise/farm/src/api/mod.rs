@@ -77,7 +77,9 @@ pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
 pub use lines::{Lines, Untested};
 pub use loan::LoanTerms;
-pub(crate) use loan::{LOAN_BEAT, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order};
+pub(crate) use loan::{
+    LOAN_BEAT, LentRun, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order,
+};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;

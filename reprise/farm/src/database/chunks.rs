@@ -80,19 +80,22 @@ impl Database {
             // One that has yet to be moved keeps its data until then.
             let is_in_store = store.is_some() && known.is_none_or(|row| row.is_in_store);
             let row = Stored { id, hash, bytes: data.len() as u64, is_in_store };
-            for_store.extend(is_in_store.then(|| (row.name(), std::mem::take(&mut data))));
+            for_store.extend(is_in_store.then(|| (row, std::mem::take(&mut data))));
             written.push((row, data));
         }
         let rows = written.iter().map(|(row, _)| *row).collect();
         written.sort_by_key(|(row, _)| row.id);
-        self.transaction_on(&[], |tx| {
+        let ids = Vec::from_iter(written.iter().map(|(row, _)| row.id));
+        let kept: Vec<i64> = self.transaction_on(&[], |tx| {
             for (Stored { id, hash, bytes, .. }, data) in written {
                 let (name, expires) = (hash.to_string(), tx.now + KEEP_UPLOADED);
                 // A row that has been collected meanwhile must not come back under its old ID.
                 match known.contains_key(&hash) {
                     true => tx.sql.change(
-                        "UPDATE chunks SET bytes = $2, data = $3 WHERE id = $1",
-                        values![id, bytes, data],
+                        "UPDATE chunks SET bytes = $2, data = $3,
+                             expires = CASE WHEN expires > 0 THEN $4 ELSE expires END
+                         WHERE id = $1",
+                        values![id, bytes, data, expires],
                     ),
                     false => tx.sql.change(
                         "INSERT INTO chunks VALUES ($1, $2, $3, $4, $5, $6, $7, $8)",
@@ -100,10 +103,11 @@ impl Database {
                     ),
                 }
             }
-            Ok(())
+            tx.sql.rows("SELECT id FROM chunks WHERE id = ANY($1) AND expires >= 0", values![ids])
         })?;
         if let Some(store) = store {
-            side_by_side(for_store, |(name, data)| store.put(&name, data))?;
+            for_store.retain(|(row, _)| kept.contains(&row.id));
+            side_by_side(for_store, |(row, data)| store.put(&row.name(), data))?;
             // It may have been unmounted meanwhile.
             store.check()?;
         }

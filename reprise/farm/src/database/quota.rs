@@ -16,10 +16,10 @@ const AWAIT_WORKER: i64 = 90 * 24 * 3_600_000;
 ///
 /// PostgreSQL may turn `NOT EXISTS` into a join that reads every campaign for each build, under the lock.
 macro_rules! unneeded {
-    ($condition:literal) => {
+    ($($condition:expr),+) => {
         concat!(
             "SELECT id, bytes FROM builds WHERE ",
-            $condition,
+            $($condition),+,
             " AND (SELECT 1 FROM campaigns WHERE build = builds.id AND (
                 (SELECT open FROM progress WHERE campaign = campaigns.id) = 1
                 OR (SELECT count(*) FROM findings WHERE campaign = campaigns.id AND system <> '') > 0
@@ -31,17 +31,21 @@ macro_rules! unneeded {
     };
 }
 
+/// A condition on builds: no worker has fallen silent over one since the time `$2`.
+macro_rules! and_not_awaited {
+    () => {
+        " AND (SELECT count(*) FROM campaigns WHERE build = builds.id AND system <> ''
+               AND (SELECT max(awaited) FROM closed_leases WHERE campaign = campaigns.id) > $2) = 0"
+    };
+}
+
 /// Deletes builds that nobody has used for long, and that nothing needs. Those that findings keep
 /// only grow in number, so each call looks at the next few of all.
 pub(crate) fn collect_expired(tx: &mut Transaction<'_>, settings: &Settings) -> Result<(), Error> {
     let after = std::mem::take(&mut tx.farm.builds_looked_at);
     let query = "SELECT id FROM builds WHERE id > $1 ORDER BY id LIMIT 1 OFFSET 127";
     let last: Option<String> = tx.sql.maybe(query, values![&*after])?;
-    let query = unneeded!(
-        "id > $3 AND id <= $4 AND used < $1 AND (
-            SELECT count(*) FROM campaigns WHERE build = builds.id AND system <> ''
-                AND (SELECT max(awaited) FROM closed_leases WHERE campaign = campaigns.id) > $2) = 0"
-    );
+    let query = unneeded!("id > $3 AND id <= $4 AND used < $1", and_not_awaited!());
     let (unused, silent) = (tx.now - millis(settings.keep_builds), tx.now - AWAIT_WORKER);
     let bounds = values![unused, silent, &*after, last.as_deref().unwrap_or("g")];
     for (build, _) in tx.sql.rows::<(String, u64)>(query, bounds)? {
@@ -51,7 +55,8 @@ pub(crate) fn collect_expired(tx: &mut Transaction<'_>, settings: &Settings) -> 
     Ok(())
 }
 
-/// Brings a user's builds within the quota, by deleting the least lately used that can go.
+/// Brings a user's builds within the quota, by deleting the least lately used that can go. Those that wait
+/// for a silent worker go last.
 ///
 /// Those that only findings keep beyond their time do not count. Nobody can delete them, so they
 /// would shut their owner out for good.
@@ -74,7 +79,7 @@ pub(crate) fn make_room(
     }
     let query = unneeded!("owner = $1 AND used < $2");
     let unused = since.max(now - IN_USE);
-    let spare: Vec<(String, u64)> = sql.rows(query, values![owner, unused])?;
+    let mut spare: Vec<(String, u64)> = sql.rows(query, values![owner, unused])?;
     if spare.iter().map(|(_, bytes)| bytes).sum::<u64>() < excess {
         return Err(Error::Invalid(format!(
             "this would put {owner}'s builds over the quota of {} MiB, and too few can be deleted: \
@@ -83,6 +88,10 @@ pub(crate) fn make_room(
             settings.build_quota >> 20
         )));
     }
+    let query = unneeded!("owner = $1 AND used < $3", and_not_awaited!());
+    let first: Vec<(String, u64)> = sql.rows(query, values![owner, now - AWAIT_WORKER, unused])?;
+    let first = std::collections::BTreeSet::from_iter(first);
+    spare.sort_by_key(|it| !first.contains(it));
     for (build, bytes) in spare {
         if excess > 0 {
             delete(sql, &build, unused, now)?;

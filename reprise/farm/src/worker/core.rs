@@ -1,7 +1,7 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, Client, DEPTH_MAX, End, Error, Key, LoanTerms, is_shallow};
+use crate::api::{Assignment, Client, DEPTH_MAX, End, Error, Key, LoanTerms, digest, is_shallow};
 use crate::worker::builds::{Builds, Executable};
 use crate::worker::corpora::Corpora;
 use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
@@ -86,7 +86,8 @@ impl Core {
         let is_open = it.task.borrows() && self.client.apart().open_loan(&terms).is_ok();
         let (loan, other_executable) =
             (is_open.then_some(terms.key), other.as_ref().map(|it| it.path()));
-        Ok((Equipment { farm: self.client.address(), loan, other_executable, corpus: None }, other))
+        let (farm, worker) = (self.client.address(), digest(self.spool.key.0.as_bytes()));
+        Ok((Equipment { farm, worker, loan, other_executable, corpus: None }, other))
     }
 
     fn prepare(&self, build_id: &BuildId) -> Result<IdleExecutor, End> {

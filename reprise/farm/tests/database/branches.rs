@@ -718,3 +718,15 @@ fn filters_take_text_as_text(database: TestDatabase) {
         (30, 2, 1, 1)
     );
 }
+
+#[test]
+#[should_panic(expected = "one bug has two names")]
+fn known_issue_a_bug_whose_recheck_passes_by_luck_gets_a_second_name() {
+    let mut team = with_a_finding(TestDatabase::sqlite());
+    let id = team.submit("ann", 6, |_, _| {});
+    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
+    team.farm.finish(id, std::slice::from_mut(&mut team.worker));
+    team.work();
+    let all = team.farm.db.findings(&Filter::default()).unwrap().items;
+    assert_eq!(all.len(), 1, "one bug has two names");
+}

@@ -338,9 +338,19 @@ fn url_through(links: &tempfile::TempDir, servers: &[&Postgres]) -> String {
 
 #[test]
 fn a_promotion_is_forgotten_once_no_host_has_its_timeline() {
+    undo_a_promotion("");
+}
+
+#[test]
+fn a_promotion_is_forgotten_though_another_host_stays_away() {
+    undo_a_promotion("%2Fnowhere,");
+}
+
+fn undo_a_promotion(other_hosts: &str) {
     let ((primary, standby), links) = (pair(), tempfile::tempdir_in("/tmp").unwrap());
     let mut third = primary.standby();
-    let db = Database::open(&url_through(&links, &[&primary, &standby, &third])).unwrap();
+    let url = url_through(&links, &[&primary, &standby, &third]);
+    let db = Database::open(&url.replace('@', &format!("@{other_hosts}"))).unwrap();
     third.sql("SELECT pg_promote()");
     // A coordinator that asks a host again has taken in its last answer.
     for _ in 0..3 {
@@ -389,6 +399,23 @@ fn a_standby_counts_only_once_it_follows_the_new_primary() {
     let follower = new.standby();
     follower.until("SELECT status FROM pg_stat_wal_receiver", "streaming");
     assert!(open_as_each_role(&[&new, &third, &follower]).iter().all(takes_a_write));
+}
+
+#[test]
+fn a_commit_waits_for_an_asynchronous_standby_that_is_attached_behind_one_address() {
+    use nix::sys::signal::{Signal, kill};
+    let primary = Postgres::start();
+    let standby = primary.standby();
+    primary
+        .until("SELECT state FROM pg_stat_replication WHERE replay_lsn IS NOT NULL", "streaming");
+    let db = Database::open(&primary.url()).unwrap();
+    let receiver = standby.sql("SELECT pid FROM pg_stat_wal_receiver").parse().unwrap();
+    let signal = |it| kill(nix::unistd::Pid::from_raw(receiver), it).unwrap();
+    signal(Signal::SIGSTOP);
+    let is_acknowledged = takes_a_write(&db);
+    signal(Signal::SIGCONT);
+    standby.until("SELECT count(*) FROM tokens", "1");
+    assert!(!is_acknowledged && takes_a_write(&db));
 }
 
 #[test]

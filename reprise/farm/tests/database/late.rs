@@ -292,3 +292,38 @@ fn it_is_not_acknowledged_if_it_cannot_be_recorded(database: TestDatabase) {
     let elsewhere = Farm::on(TestDatabase::sqlite());
     assert_eq!(elsewhere.hear(&worker).unrecorded, [worker.outbox[0].lease]);
 }
+
+#[test]
+fn a_full_quota_takes_other_builds_before_one_that_waits_for_a_worker() {
+    let build = |number| fake::build(&format!("build {number}"));
+    let build_quota = 3 * build(0).1.len() as u64;
+    let settings = Settings { build_quota, canary_every: None, ..Settings::default() };
+    let mut farm = Farm::with(TestDatabase::sqlite(), settings);
+    farm.db.store_build("ann", &build(0).0, &build(0).1[..]).unwrap();
+    let away = farm.submit_with("ann", "0..5", |it| it.build_id = build(0).0);
+    farm.talk(&mut FakeWorker::new("sleeper", never));
+    farm.db.cancel(&user("ann"), away).unwrap();
+    farm.finish(away, &mut []);
+    for (id, packed) in (1..5).map(build) {
+        farm.pass(DAY);
+        farm.db.tidy().unwrap();
+        farm.db.store_build("ann", &id, &packed[..]).unwrap();
+    }
+    assert!(farm.db.chunks_of(&build(0).0).is_ok());
+}
+
+#[test]
+#[should_panic(expected = "its build is gone")]
+fn known_issue_a_failure_that_comes_after_90_days_has_no_build() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    let (id, mut sleeper) = (farm.submit("ann", "0..5"), FakeWorker::new("sleeper", sevenths));
+    farm.talk(&mut sleeper);
+    sleeper.work(1);
+    farm.db.cancel(&user("ann"), id).unwrap();
+    farm.finish(id, &mut []);
+    farm.pass(91 * DAY);
+    farm.db.tidy().unwrap();
+    farm.talk(&mut sleeper);
+    assert_eq!(farm.failing(id), [0]);
+    assert!(farm.db.chunks_of(&fake::build("old").0).is_ok(), "its build is gone");
+}

@@ -406,3 +406,15 @@ fn an_older_database_gives_out_no_lease_or_campaign_again(database: TestDatabase
     let findings = restored.db.results(new).unwrap().findings;
     assert_eq!(findings[0].finding.failure.symptom, "stale read");
 }
+
+#[test]
+#[should_panic(expected = "the build is sound")]
+fn known_issue_a_farm_whose_only_worker_is_broken_gives_up_a_good_build() {
+    let (farm, mut broken) = (Farm::on(TestDatabase::sqlite()), FakeWorker::new("broken", never));
+    let id = farm.submit("ann", "0..20");
+    for _ in 0..2 {
+        fail_all_work(&farm, &mut broken);
+        farm.pass(Duration::from_secs(40));
+    }
+    assert_eq!(farm.status(id).ending, None, "the build is sound");
+}

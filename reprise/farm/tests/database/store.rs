@@ -378,6 +378,18 @@ fn a_late_deletion_cannot_hit_a_chunk_that_lost_its_row_while_it_was_uploaded_ag
 }
 
 #[test]
+fn a_chunk_that_is_collected_while_it_is_uploaded_again_leaves_nothing_in_the_store() {
+    let (farm, store) = with_store(TestDatabase::sqlite());
+    send(&farm.db, "again").unwrap();
+    fs::remove_file(file_of(store.path(), "again").unwrap()).unwrap();
+    farm.database.execute(
+        "CREATE TRIGGER collect AFTER UPDATE ON chunks BEGIN DELETE FROM chunks WHERE id = old.id; END",
+    );
+    send(&farm.db, "again").unwrap();
+    assert_eq!(file_of(store.path(), "again"), None);
+}
+
+#[test]
 fn a_lost_build_shows_in_the_audit_of_a_campaign_that_still_runs() {
     let (mut farm, store) = with_store(TestDatabase::sqlite());
     let buggy = upload(&farm.db, &["lost"]);

@@ -39,6 +39,8 @@ pub(super) struct Brief {
     /// As in an [`Occurrence`].
     pub name: String,
     pub build_id: BuildId,
+    /// Whether its campaign had passed, until a late failure came.
+    pub is_late: bool,
 }
 
 /// What the campaigns of one system and package have recorded.
@@ -53,10 +55,12 @@ impl FarmRecords<'_> {
         &mut self,
         rows: Vec<(FarmId, Json<FindingSummary>)>,
     ) -> Result<Vec<Brief>, Error> {
-        #[derive(Deserialize)]
-        struct Nonce {
-            #[serde(default)]
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct State {
             nonce: u32,
+            had_passed: bool,
+            has_passed: bool,
         }
         // Most campaigns have the catalog of the one before, which is then not sent again.
         let query = "SELECT id, build, state,
@@ -67,17 +71,22 @@ impl FarmRecords<'_> {
         for some in Vec::from_iter(ids).chunks(CATALOGS_AT_ONCE) {
             let read: Vec<(FarmId, BuildId, _, _)> =
                 self.sql.rows(query, values![some.to_vec()])?;
-            for (id, build_id, Json(Nonce { nonce }), Json(catalog)) in read {
+            for (id, build_id, Json(State { nonce, had_passed, has_passed }), Json(catalog)) in read
+            {
                 if let Some(catalog) = catalog {
                     is_same_system = self.catalog.is_of_same_system(&catalog);
                 }
-                campaigns.extend(is_same_system.then(|| (id, (whole_name(id, nonce), build_id))));
+                campaigns.extend(
+                    is_same_system.then(|| {
+                        (id, (whole_name(id, nonce), build_id, had_passed && !has_passed))
+                    }),
+                );
             }
         }
         let brief = |(campaign, Json(summary)): (_, Json<FindingSummary>)| {
-            let (name, build_id) = campaigns.get(&campaign)?;
-            let (name, build_id) = (occurrence_name(name, &summary.id), build_id.clone());
-            Some(Brief { summary: FindingSummary { campaign, ..summary }, name, build_id })
+            let (name, build_id, is_late) = campaigns.get(&campaign)?.clone();
+            let name = occurrence_name(&name, &summary.id);
+            Some(Brief { summary: FindingSummary { campaign, ..summary }, name, build_id, is_late })
         };
         Ok(rows.into_iter().filter_map(brief).collect())
     }
@@ -93,7 +102,7 @@ impl FarmRecords<'_> {
         };
         let (asked, mut history) = (Vec::from_iter(briefs.into_iter().map(ask)), Vec::new());
         self.sql.flush()?;
-        for (Brief { summary, name, build_id }, row) in asked {
+        for (Brief { summary, name, build_id, .. }, row) in asked {
             let (Json(Goal { profile, .. }), Json(finding)) = row.one()?;
             let (campaign, name, build_id) = (summary.campaign, name.clone(), build_id.clone());
             history.push(Occurrence { campaign, name, build_id, profile, finding });

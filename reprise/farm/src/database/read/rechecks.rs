@@ -72,7 +72,8 @@ impl OwnFinding {
     }
 
     fn on_farm(&self) -> OnFarm {
-        OnFarm::of(self.occurrences.iter().map(|it| (&*it.name, it.summary.seeds)))
+        let late = self.occurrences.iter().filter(|it| it.is_late).map(|it| &*it.name);
+        OnFarm::of(self.occurrences.iter().map(|it| (&*it.name, it.summary.seeds))).with_late(late)
     }
 
     /// The build on which the owner has verified a fix of all its failures. A state directory knows that

@@ -63,6 +63,9 @@ pub struct Progress {
     /// Whether its results are final, and make a pass.
     #[serde(default)]
     pub has_passed: bool,
+    /// Whether they did before it was reopened.
+    #[serde(default)]
+    pub had_passed: bool,
 
     /// Each of the goal's seeds is either here, or leased, or checked.
     pub unissued: RangeSet<u64>,
@@ -184,6 +187,7 @@ impl Progress {
             ending: None,
             finished: None,
             reopened: false,
+            had_passed: false,
             has_passed: false,
             unissued: [goal.seeds.numbers()].into(),
             seeds_leased: 0,
@@ -332,6 +336,7 @@ impl Progress {
     /// Has it grouped, and finished, again after a late failure. The time between is not counted.
     pub fn reopen(&mut self, now: i64) {
         if let Some(finished) = self.finished.take() {
+            self.had_passed |= self.has_passed;
             (self.reopened, self.has_passed) = (true, false);
             self.started = self.started.map(|started| started + now - finished);
         }

@@ -2,7 +2,9 @@
 
 use super::Equipment;
 use super::process::{LeaseError, Report};
-use crate::api::{End, Key, LOAN_BEAT, LeaseId, LoanReply, LoanRequest, ORDER_BYTES_MAX, Order};
+use crate::api::{
+    End, Key, LOAN_BEAT, LeaseId, LentRun, LoanReply, LoanRequest, ORDER_BYTES_MAX, Order,
+};
 use crate::{Cores, Loan};
 use reprise_driver::runner::{Build, Runner};
 use reprise_driver::triage::{Allowance, BuildOracle, TriageError};
@@ -43,6 +45,7 @@ pub fn help(
                     order.mode.run(runner, &order.plan).ok()
                 });
                 run.iter().for_each(|run| report.charge_shrinking(run.cpu));
+                let run = run.map(|run| LentRun { worker: equipment.worker, run });
                 let text = run.and_then(|run| serde_json::to_string(&run).ok());
                 answer = text.filter(|it| it.len() <= ORDER_BYTES_MAX).map(|it| (number, it));
                 last_run = Instant::now();

@@ -39,6 +39,8 @@ pub struct ExecutorSpec {
 #[derive(Serialize, Deserialize)]
 pub(super) struct Equipment {
     pub farm: Address,
+    /// As in a [`LentRun`](crate::api::LentRun).
+    pub worker: i64,
     /// The key of a loan that has been opened for it.
     pub loan: Option<Key>,
     /// The executable of its task's other build, verified.

@@ -47,3 +47,12 @@ fn only_a_later_question_refutes_a_place_and_then_for_good() {
         assert_eq!(following.credible, credible);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is on another timeline")]
+fn known_issue_a_standby_of_the_old_primary_counts_if_the_new_one_has_reached_its_place() {
+    let (mut following, commit) = (Following::default(), 10);
+    following.hear_standby(commit + 1, Instant::now());
+    following.hear_primary(commit + 2, Instant::now());
+    assert!(following.credible < commit, "it is on another timeline");
+}

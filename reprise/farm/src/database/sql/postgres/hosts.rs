@@ -158,11 +158,13 @@ impl Heard {
         matches!(self.answers[self.promoted].standing, Standing::Standby { .. })
     }
 
-    /// The primary and its timeline, if every host shows that nothing is left of a later one.
+    /// The primary and its timeline, if the promoted host follows that, and none that answers has a later one.
+    /// A host that is away may have one, but so it may at any time.
     fn after_undone_promotion(&self) -> Option<(usize, u32)> {
         let (mut primary, mut latest) = (None, self.acknowledged);
         for (host, answer) in self.answers.iter().enumerate() {
             latest = latest.max(match &answer.standing {
+                Standing::Unknown | Standing::Closed if host != self.promoted => continue,
                 _ if !answer.is_awaited => return None,
                 Standing::Standby { timeline, .. } => (*timeline)?,
                 Standing::Primary(it) => {

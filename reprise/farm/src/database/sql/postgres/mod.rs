@@ -3,6 +3,7 @@
 //! The asynchronous driver is used from blocking code, because only that way can every wait have a
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
+mod attached;
 mod following;
 mod hosts;
 mod keepalive;
@@ -217,14 +218,12 @@ impl Connection for Open {
         if begins_writing {
             statements.insert(1, &settings);
         }
-        let [has_written, place] = [hosts::HAS_WRITTEN, hosts::PLACE].map(|text| Statement {
-            text,
-            rows: 1,
-            values: values![],
-        });
+        let place = if self.hosts.is_some() { hosts::PLACE } else { attached::PLACE };
+        let [has_written, place] =
+            [hosts::HAS_WRITTEN, place].map(|text| Statement { text, rows: 1, values: values![] });
         let commits = self.is_writing && statements.last().is_some_and(|it| it.text == COMMIT);
-        let hosts = self.hosts.clone().filter(|_| commits);
-        if hosts.is_some() {
+        let is_confirmed = commits && (self.hosts.is_some() || !self.trust.durability);
+        if is_confirmed {
             statements.insert(statements.len() - 1, &has_written);
             statements.push(&place);
         }
@@ -235,13 +234,21 @@ impl Connection for Open {
         if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
             settings::judge(risk)?;
         }
-        if let Some(hosts) = hosts {
+        if is_confirmed {
             let place = match answers.pop().iter().flatten().flatten().next() {
                 Some(&Value::Int(place)) if !self.trust.durability => Some(place),
                 _ => None,
             };
-            if !answers.remove(answers.len() - 2).is_empty() {
-                self.session.block_on(hosts.confirm(self.timeline, place))?;
+            let has_written = !answers.remove(answers.len() - 2).is_empty();
+            let Open { session, hosts, timeline, .. } = self;
+            match (hosts, place) {
+                (Some(hosts), _) if has_written => {
+                    session.block_on(hosts.confirm(*timeline, place))?
+                }
+                (None, Some(place)) if has_written => {
+                    session.block_on(attached::confirm(&session.client, place))?;
+                }
+                _ => {}
             }
         }
         Ok(answers)
