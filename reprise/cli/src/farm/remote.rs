@@ -33,11 +33,11 @@ impl Remote<'_> {
         Repository::at(&self.checkout.git(&["ls-remote", "--get-url", "--", self.name]).ok()?)
     }
 
-    /// The commit that its branch is at just now.
-    pub fn tip(self, branch: &str) -> Option<String> {
+    /// The commit that its branch is at just now. It may answer that it has no such branch.
+    pub fn tip(self, branch: &str) -> Option<Option<String>> {
         let name = format!("refs/heads/{branch}");
         let text = ask(self.checkout.command(&["ls-remote", "--heads", "--", self.name, &name]))?;
-        text.lines().find_map(|it| Some(it.strip_suffix(&name)?.strip_suffix('\t')?.into()))
+        Some(text.lines().find_map(|it| Some(it.strip_suffix(&name)?.strip_suffix('\t')?.into())))
     }
 
     /// As [`Checkout::parents`], for the tip of its branch. What the checkout lacks is fetched into

@@ -100,14 +100,14 @@ fn ask_remote(source: &mut Source, checkout: Checkout<'_>) -> Result<()> {
         ));
         return Ok(());
     };
-    if tip != source.commit.id {
+    if let Some(tip) = tip.as_ref().filter(|it| **it != source.commit.id) {
         source
             .parents
-            .extend(remote.parents(branch, &tip, Source::TIP_COMMITS_MAX).unwrap_or_default());
+            .extend(remote.parents(branch, tip, Source::TIP_COMMITS_MAX).unwrap_or_default());
     }
     let count = if source.is_standing { Source::REPOSITORIES_MAX } else { 1 };
     source.repositories = remotes.iter().take(count).filter_map(|it| it.repository()).collect();
-    source.tip = Some(tip);
+    source.tip = tip;
     Ok(())
 }
 
