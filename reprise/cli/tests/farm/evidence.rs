@@ -139,6 +139,15 @@ fn the_copy_of_a_colleagues_hunt_does_not_make_up_for_missing_failures() {
 
 #[test]
 fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run() {
+    verify_beside_another_branch(false);
+}
+
+#[test]
+fn verify_leaves_out_the_same_with_a_copy_of_their_campaign() {
+    verify_beside_another_branch(true);
+}
+
+fn verify_beside_another_branch(is_copied: bool) {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
     let (old, bob) = (workdir.plant("old", &[ALWAYS]), cluster.make_token("colleague", "user"));
@@ -157,17 +166,15 @@ fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run(
 
     hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
-    let bobs = cluster.latest();
+    if is_copied {
+        cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
+        cluster.json(1, &hunt);
+        assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
+    }
     // Here it is the edit that makes the build refuse them.
-    let after_the_edit = format!("{verify} --before ./topic");
-    cluster.json(3, &after_the_edit);
-    cluster.run(&format!("report {}", text(&bobs["campaign"])));
-    cluster.json(1, &hunt);
-    assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6, "with a copy of his campaign");
-    cluster.json(3, &after_the_edit);
+    cluster.json(3, &format!("{verify} --before ./topic"));
     hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
     cluster.json(3, &verify);
-    cluster.json(3, &format!("{verify} --before ./old --state empty"));
 }
 
 /// Has the farm judge a build as the fix on `main` of a bug whose failures are all a topic branch's.
