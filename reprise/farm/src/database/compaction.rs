@@ -126,12 +126,17 @@ impl Sum {
 
 /// Only ranges that touch exactly are joined. An overlap would be left for the audit to find.
 fn join_ranges(sql: &mut Sql, campaign: FarmId, ranges: &[Range<u64>]) {
-    let mut absorbed = Vec::new();
+    let mut joined = Vec::new();
     for run in ranges.chunk_by(|a, b| a.end == b.start).filter(|run| run.len() > 1) {
-        let row = values![campaign, run[0].start, run[run.len() - 1].end];
-        sql.change("UPDATE checked SET until = $3 WHERE campaign = $1 AND start = $2", row);
-        absorbed.extend(run[1..].iter().map(|range| range.start.cast_signed()));
+        let until = run[run.len() - 1].end;
+        joined.push(values![campaign, run[0].start, until]);
+        for [first, last] in read::bounds(run[1].start..until) {
+            let delete = "DELETE FROM checked WHERE campaign = $1 AND start BETWEEN $2 AND $3";
+            sql.change(delete, values![campaign, first, last]);
+        }
     }
-    let delete = "DELETE FROM checked WHERE start = ANY($1) AND campaign = $2";
-    sql.change(delete, values![absorbed, campaign]);
+    sql.insert(
+        "INSERT INTO checked VALUES ROWS ON CONFLICT (campaign, start) DO UPDATE SET until = excluded.until",
+        joined,
+    );
 }

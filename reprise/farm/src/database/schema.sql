@@ -182,7 +182,7 @@ CREATE TABLE failures (
 CREATE UNIQUE INDEX failures_by_seed ON failures (campaign, seed);
 
 -- The failures that workers named before they were on record. `symptom` is a failure type's digest.
--- `awaited` is 1 until the failure is accounted for.
+-- A row goes once its failure is on record. `awaited` is 1 unless that has been given up as lost.
 CREATE TABLE named_failures (
     campaign BIGINT NOT NULL,
     seed     BIGINT NOT NULL,

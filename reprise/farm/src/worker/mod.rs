@@ -17,12 +17,12 @@ mod core;
 mod corpora;
 mod courier;
 mod executor;
-mod heartbeat;
+pub(crate) mod heartbeat;
 mod lease;
 mod lease_table;
 mod main_loop;
 mod spool;
-mod uploader;
+pub(crate) mod uploader;
 
 pub use executor::run_helper_if_asked;
 pub use main_loop::{Config, Error, work};

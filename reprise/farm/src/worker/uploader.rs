@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 
 const TICK: Duration = Duration::from_millis(20);
 /// When seeds keep failing, their pieces are sent no more often than this.
-const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
+pub const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long before a core would idle its next lease is asked for, besides two round trips.
 const LEAD: Duration = Duration::from_millis(700);
 const BACKOFF_MIN: Duration = Duration::from_millis(200);

@@ -7,6 +7,7 @@ mod colleagues;
 mod failover;
 mod farm;
 mod findings;
+mod flood;
 mod guided;
 mod history;
 mod late;

@@ -113,7 +113,7 @@ impl CampaignGrouper {
     fn read(&mut self, sql: &mut Sql, snapshot: &Snapshot, until: u64) -> Result<Batch, Error> {
         let (Snapshot { id, progress, .. }, mut batch) = (snapshot, Batch::default());
         // A row may have been given a type that is later than the snapshot.
-        let failure_types: Vec<(Json<Example>, Json<Option<Plan>>)> = sql.rows(
+        let failure_types: Vec<(Json<Example>, Json<Option<Plan>>)> = sql.rows_by_key(
             "SELECT example, plan FROM failure_types
              WHERE campaign = $1 AND number >= $2 ORDER BY number",
             values![*id, self.failure_types.len()],
@@ -126,9 +126,9 @@ impl CampaignGrouper {
                 example: Some(example),
             });
         }
-        let failures: Vec<(Seed, usize, Vec<u8>)> = sql.rows(
+        let failures: Vec<(Seed, usize, Vec<u8>)> = sql.rows_by_key(
             "SELECT seed, failure_type, features FROM failures
-             WHERE campaign = $1 AND number >= $2 AND number < $3",
+             WHERE campaign = $1 AND number >= $2 AND number < $3 ORDER BY number",
             values![*id, self.failures, until],
         )?;
         for (seed, failure_type, features) in failures {

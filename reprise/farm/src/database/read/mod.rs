@@ -87,6 +87,14 @@ pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally,
 /// The ranges of a campaign's seeds that have been counted.
 pub(crate) const CHECKED: &str = "SELECT start, until FROM checked WHERE campaign = $1";
 
+/// The first and last of some seeds. They are stored as signed numbers, so a range that spans the sign bit
+/// is two there.
+pub(crate) fn bounds(Range { start, end }: Range<u64>) -> impl Iterator<Item = [Seed; 2]> {
+    let sign = (1 << 63).clamp(start, end);
+    let parts = [start..sign, sign..end].into_iter().filter(|it| !it.is_empty());
+    parts.map(|it| [Seed(it.start), Seed(it.end - 1)])
+}
+
 pub(crate) fn in_order(rows: Vec<(u64, u64)>) -> Ranges {
     let mut ranges: Vec<_> = rows.into_iter().map(|(start, until)| start..until).collect();
     ranges.sort_unstable_by_key(|range| range.start);
@@ -109,7 +117,7 @@ fn failing(sql: &mut Sql, id: FarmId) -> Result<Vec<Seed>, Error> {
                  ORDER BY number LIMIT $3";
     let (mut seeds, mut from) = (Vec::new(), 0);
     loop {
-        let page: Vec<(Seed, u64)> = sql.rows(query, values![id, from, PAGE])?;
+        let page: Vec<(Seed, u64)> = sql.rows_by_key(query, values![id, from, PAGE])?;
         let Some(&(_, last)) = page.last() else { break };
         seeds.extend(page.into_iter().map(|(seed, _)| seed));
         from = last + 1;

@@ -140,10 +140,11 @@ pub(super) fn guided_plans(
     id: FarmId,
     failures: impl Iterator<Item = Seed>,
 ) -> Result<BTreeMap<Seed, Plan>, Error> {
-    let query = "SELECT seed, plan FROM plans WHERE seed = ANY($1) AND campaign = $2";
+    let query = "SELECT value, coalesce((SELECT plan FROM plans WHERE campaign = $2 AND seed = value), 'null')
+                 FROM EACH($1)";
     let keys = Vec::from_iter(failures.map(|it| it.0.cast_signed()));
-    let rows = sql.rows(query, values![keys, id])?;
-    Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
+    let rows = sql.rows::<(_, Json<Option<_>>)>(query, values![keys, id])?;
+    Ok(rows.into_iter().filter_map(|(id, Json(plan))| Some((id, plan?))).collect())
 }
 
 pub(super) fn listed(seeds: &RangeSet<u64>) -> Vec<SeedRange> {

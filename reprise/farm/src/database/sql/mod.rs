@@ -4,6 +4,7 @@
 //! travel with the next query or the commit, so a transaction costs a few round trips however
 //! many rows it writes. A query whose answer can wait travels the same way.
 
+mod by_key;
 mod postgres;
 mod sqlite;
 mod value;

@@ -60,6 +60,7 @@ impl Backend for Sqlite {
 
 fn translate(text: &str) -> String {
     text.replace("= ANY($1)", "IN (SELECT value FROM json_each($1))")
+        .replace("EACH($1)", "json_each($1)")
         .replace('$', "?")
         .replace("NOW_MS", "CAST(unixepoch('subsec') * 1000 AS INTEGER)")
         .replace("/* not in SQLite */", "--")

@@ -13,7 +13,7 @@ pub enum Value {
     Int(i64),
     Text(String),
     Bytes(Vec<u8>),
-    /// Only as the parameter of `= ANY($1)`.
+    /// Only as the parameter of `= ANY($1)` or `EACH($1)`.
     Ints(Vec<i64>),
 }
 

@@ -22,8 +22,9 @@ impl Transaction<'_> {
         if let Some(&number) = self.failure_types.get(&(campaign, digest)) {
             return Ok(number);
         }
-        let query = "SELECT number FROM failure_types WHERE campaign = $1 AND digest = $2";
-        self.sql.maybe(query, values![campaign, digest])
+        let query = "SELECT number FROM failure_types
+                     WHERE campaign = $1 AND digest BETWEEN $2 AND $2 ORDER BY digest";
+        Ok(self.sql.rows_by_key(query, values![campaign, digest])?.pop())
     }
 
     /// The number of a sample's failure type, which is added if it is new.
@@ -50,9 +51,17 @@ impl Transaction<'_> {
     }
 
     pub(super) fn example(&mut self, campaign: FarmId, number: usize) -> Result<Rc<Sample>, Error> {
-        let query = "SELECT example, plan FROM failure_types WHERE campaign = $1 AND number = $2";
-        let (Json(example), Json(plan)) = self.sql.one(query, values![campaign, number])?;
-        Ok(Sample::new(example, plan, None))
+        if let Some(known) = self.examples.get(&(campaign, number)) {
+            return Ok(Rc::clone(known));
+        }
+        let query = "SELECT example, plan FROM failure_types
+                     WHERE campaign = $1 AND number BETWEEN $2 AND $2 ORDER BY number";
+        let row = self.sql.later_by_key(query, values![campaign, number]);
+        self.sql.flush()?;
+        let (Json(example), Json(plan)) = row.one()?;
+        let sample = Sample::new(example, plan, None);
+        self.examples.insert((campaign, number), Rc::clone(&sample));
+        Ok(sample)
     }
 
     /// Gives a failure type whose example has turned out to end in another way too one of the
@@ -73,6 +82,7 @@ impl Transaction<'_> {
             "UPDATE failure_types SET example = $3, plan = $4 WHERE campaign = $1 AND number = $2",
             values![campaign, number, Json(&sample.example), Json(&sample.plan)],
         );
+        self.examples.remove(&(campaign, number));
         let progress = self.campaigns.row(campaign);
         progress.without_example.remove(&number);
         progress.revisions += 1;
@@ -123,6 +133,7 @@ impl Transaction<'_> {
                 "UPDATE failure_types SET plan = $3 WHERE campaign = $1 AND number = $2",
                 values![campaign, number, Json(plan)],
             );
+            self.examples.remove(&(campaign, number));
             let progress = self.campaigns.row(campaign);
             progress.example_bytes += serde_json::to_vec(plan).expect("plain data").len();
             progress.revisions += 1;

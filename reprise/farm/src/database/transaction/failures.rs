@@ -7,7 +7,7 @@
 use super::Transaction;
 use crate::api::{FarmId, Piece, digest_of};
 use crate::database::Error;
-use crate::database::sql::{Json, values};
+use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Worker, is_unfinished_run};
 use rangemap::RangeSet;
 use reprise_campaign::Example;
@@ -84,6 +84,24 @@ impl Report {
     }
 }
 
+/// A query for the rows that some seeds have.
+pub(super) struct RowsOfSeeds(Later<(Seed, i64)>);
+
+impl RowsOfSeeds {
+    pub fn ask(sql: &mut Sql, campaign: FarmId, seeds: impl Iterator<Item = Seed>) -> RowsOfSeeds {
+        let query = "SELECT value, coalesce((SELECT failure_type FROM failures
+                         WHERE campaign = $2 AND seed BETWEEN value AND value ORDER BY seed LIMIT 1), -1)
+                     FROM EACH($1)";
+        let seeds = Vec::from_iter(seeds.map(|it| it.0.cast_signed()));
+        RowsOfSeeds(sql.later_by_key(query, values![seeds, campaign]))
+    }
+
+    pub fn failure_types(self) -> Result<BTreeMap<Seed, usize>, Error> {
+        let rows = self.0.rows()?.into_iter();
+        Ok(rows.filter_map(|(seed, number)| Some((seed, number.try_into().ok()?))).collect())
+    }
+}
+
 impl Transaction<'_> {
     /// Queues a report for [`Transaction::record_reports`].
     pub(in crate::database) fn report(&mut self, campaign: FarmId, report: Report) {
@@ -120,27 +138,22 @@ impl Transaction<'_> {
         let (reports, mut rows) = (std::mem::take(&mut self.reports), Vec::new());
         for (&campaign, reports) in &reports {
             self.load_campaign(campaign)?;
-            let seeds: Vec<_> = reports.iter().map(|it| it.seed.0.cast_signed()).collect();
-            let query =
-                "SELECT seed, failure_type FROM failures WHERE seed = ANY($1) AND campaign = $2";
-            let failures = self.sql.later::<(Seed, usize)>(query, values![seeds, campaign]);
+            let failures = RowsOfSeeds::ask(self.sql, campaign, reports.iter().map(|it| it.seed));
             let digests = reports.iter().filter_map(|it| Some(it.sample.as_ref()?.digest));
             let digests = Vec::from_iter(BTreeSet::from_iter(digests));
-            self.failure_types.extend(digests.iter().map(|&digest| ((campaign, digest), None)));
-            let query =
-                "SELECT digest, number FROM failure_types WHERE digest = ANY($1) AND campaign = $2";
-            rows.push((
-                failures,
-                self.sql.later::<(i64, usize)>(query, values![digests, campaign]),
-            ));
+            let query = "SELECT value, coalesce((SELECT number FROM failure_types
+                             WHERE campaign = $2 AND digest BETWEEN value AND value ORDER BY digest LIMIT 1), -1)
+                         FROM EACH($1)";
+            let types = self.sql.later_by_key::<(i64, i64)>(query, values![digests, campaign]);
+            rows.push((failures, types));
         }
         if !rows.is_empty() {
             self.sql.flush()?;
         }
         for ((campaign, reports), (failures, types)) in reports.into_iter().zip(rows) {
             let types = types.rows()?.into_iter();
-            self.failure_types.extend(types.map(|(digest, it)| ((campaign, digest), Some(it))));
-            self.record(campaign, &reports, BTreeMap::from_iter(failures.rows()?))?;
+            self.failure_types.extend(types.map(|(digest, it)| ((campaign, digest), it.try_into().ok())));
+            self.record(campaign, &reports, failures.failure_types()?)?;
             self.campaigns.row(campaign).settle(self.now);
         }
         Ok(())
@@ -247,8 +260,10 @@ impl Transaction<'_> {
         tracing::warn!(%campaign, seed = %report.seed, "a seed has ended in two ways");
         let failure_type = self.failure_type_number(campaign, &sample)?;
         self.save_failures();
+        // The row is there. An `UPDATE` might look for it by the wrong index.
         self.sql.change(
-            "UPDATE failures SET failure_type = $3 WHERE campaign = $1 AND seed = $2",
+            "INSERT INTO failures VALUES ($2, $1, -1, $3, '')
+             ON CONFLICT (campaign, seed) DO UPDATE SET failure_type = $3",
             values![campaign, report.seed, failure_type],
         );
         let progress = self.campaigns.row(campaign);

@@ -41,6 +41,7 @@ use rangemap::RangeSet;
 use reprise_campaign::Tally;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::{Duration, Instant};
 use table::Table;
 
@@ -75,6 +76,10 @@ pub(crate) struct Transaction<'a> {
     counted: BTreeMap<FarmId, RangeSet<u64>>,
     /// The numbers of the failure types that have been looked up, by their digests.
     failure_types: BTreeMap<(FarmId, i64), Option<usize>>,
+    /// The examples that have been read, by their failure types' numbers.
+    examples: BTreeMap<(FarmId, usize), Rc<Sample>>,
+    /// The leases under which failures have come.
+    failing_leases: BTreeMap<FarmId, Vec<LeaseId>>,
     /// New rows for the tables with these names.
     checked: Vec<Row>,
     failures: Vec<Row>,
@@ -238,6 +243,8 @@ impl Transaction<'_> {
             second_passes: Vec::new(),
             counted: BTreeMap::new(),
             failure_types: BTreeMap::new(),
+            examples: BTreeMap::new(),
+            failing_leases: BTreeMap::new(),
         }
     }
 

@@ -8,8 +8,8 @@
 //!   or is among the campaign's findings. Otherwise the campaign ends with an error.
 
 use super::Transaction;
-use super::failures::{Report, Source, name_only};
-use crate::api::{Ending, FailureName, FarmId, LeaseId, digest_of};
+use super::failures::{Report, RowsOfSeeds, Source, name_only};
+use crate::api::{Ending, Exchange, FailureName, FarmId, digest_of};
 use crate::database::Error;
 use crate::database::sql::{Json, values};
 use crate::database::state::{JobKind, Worker, unfinished_run};
@@ -42,14 +42,13 @@ pub(in crate::database) enum Run {
 }
 
 impl Transaction<'_> {
-    /// Notes the failures that a worker names, once the results that came with them are recorded.
-    pub(super) fn take_names(
-        &mut self,
-        worker: &Worker,
-        names: &[FailureName],
-    ) -> Result<(), Error> {
+    /// Notes the failures that workers name, once the results that came with them are recorded.
+    ///
+    /// Every worker in a flood does so once the farm is slow. A query for each would keep it slow.
+    pub(super) fn take_names(&mut self, callers: &[(&Worker, &Exchange)]) -> Result<(), Error> {
         let mut by_campaign = BTreeMap::<_, Vec<_>>::new();
-        for &name in names {
+        let names = callers.iter().flat_map(|(by, it)| it.failures.iter().map(move |it| (by, *it)));
+        for (worker, name) in names {
             let Some(grant) = self.grant_of(worker, name.lease) else { continue };
             let (seed, run) = match grant.job {
                 Some(JobKind::Compare(pass, _)) => (pass.seed, Run::Seed),
@@ -65,10 +64,11 @@ impl Transaction<'_> {
         by_campaign.retain(|campaign, _| !self.campaigns[campaign].is_abandoned());
         for (campaign, named) in by_campaign {
             let mut missing = self.split_recorded(campaign, named)?.1;
-            let query =
-                "SELECT seed, symptom FROM named_failures WHERE seed = ANY($1) AND campaign = $2";
-            let known = self.sql.rows::<(Seed, i64)>(query, values![seeds(&missing), campaign])?;
-            let mut known = BTreeSet::from_iter(known);
+            if missing.is_empty() {
+                continue;
+            }
+            let query = "SELECT seed, symptom FROM named_failures WHERE campaign = $1";
+            let mut known = BTreeSet::from_iter(self.sql.rows(query, values![campaign])?);
             missing.retain(|it| known.insert((it.name.seed, it.name.symptom)));
             self.await_failures(campaign, &missing);
         }
@@ -84,23 +84,24 @@ impl Transaction<'_> {
                 progress.owe(name.seed.0 + 1);
             }
         }
-        let row = |it: &Named| values![campaign, it.name.seed, it.name.symptom, true, Json(it)];
+        self.save_names(campaign, named, true);
+    }
+
+    fn save_names(&mut self, campaign: FarmId, named: &[Named], are_awaited: bool) {
+        let row = |it: &Named| values![campaign, it.name.seed, it.name.symptom, are_awaited, Json(it)];
         self.sql.insert("INSERT INTO named_failures VALUES ROWS", named.iter().map(row).collect());
     }
 
     /// Any failure that comes under a lease accounts for its [`Run::Unknown`].
-    pub(super) fn settle_unknown(&mut self, campaign: FarmId, lease: LeaseId) {
-        if self.campaigns[&campaign].awaiting_since.is_some() {
-            self.settle(campaign, Seed(lease.0), 0);
+    pub(super) fn settle_unknown(&mut self) {
+        for (campaign, leases) in std::mem::take(&mut self.failing_leases) {
+            if self.campaigns[&campaign].awaiting_since.is_some() {
+                self.sql.change(
+                    "DELETE FROM named_failures WHERE seed = ANY($1) AND campaign = $2 AND symptom = 0",
+                    values![Vec::from_iter(leases.iter().map(|it| it.0.cast_signed())), campaign],
+                );
+            }
         }
-    }
-
-    /// The row stays, so that the same name is not awaited again.
-    fn settle(&mut self, campaign: FarmId, seed: Seed, symptom: i64) {
-        self.sql.change(
-            "UPDATE named_failures SET awaited = 0 WHERE campaign = $1 AND seed = $2 AND symptom = $3",
-            values![campaign, seed, symptom],
-        );
     }
 
     /// Accounts for the named failures that have come, and for those that no longer will.
@@ -109,12 +110,19 @@ impl Transaction<'_> {
         for (campaign, since) in Vec::from_iter(waiting) {
             let query = "SELECT state FROM named_failures WHERE campaign = $1 AND awaited = 1";
             let named = self.sql.rows(query, values![campaign])?.into_iter().map(|Json(it)| it);
-            let (mut settled, mut missing) = self.split_recorded(campaign, named.collect())?;
+            let (recorded, mut missing) = self.split_recorded(campaign, named.collect())?;
+            let mut lost = Vec::new();
             if self.now - since.max(self.farm.resumed) > TIMEOUT && self.is_idle(campaign) {
                 missing.iter().try_for_each(|lost| self.judge_lost(campaign, lost))?;
-                settled.append(&mut missing);
+                lost.append(&mut missing);
             }
-            settled.iter().for_each(|it| self.settle(campaign, it.name.seed, it.name.symptom));
+            if recorded.len() + lost.len() > 0 {
+                let delete = "DELETE FROM named_failures WHERE campaign = $1 AND awaited = 1";
+                self.sql.change(delete, values![campaign]);
+                self.save_names(campaign, &missing, true);
+                // These keep their rows, so that the same name is not awaited again.
+                self.save_names(campaign, &lost, false);
+            }
             if missing.is_empty() {
                 self.campaigns.row(campaign).awaiting_since = None;
             }
@@ -128,16 +136,17 @@ impl Transaction<'_> {
         campaign: FarmId,
         named: Vec<Named>,
     ) -> Result<(Vec<Named>, Vec<Named>), Error> {
-        let query =
-            "SELECT seed, failure_type FROM failures WHERE seed = ANY($1) AND campaign = $2";
-        let rows = BTreeMap::<Seed, usize>::from_iter(
-            self.sql.rows(query, values![seeds(&named), campaign])?,
-        );
-        let query = "SELECT number, digest, failure_type FROM failure_types
-                     WHERE number = ANY($1) AND campaign = $2";
+        let rows = RowsOfSeeds::ask(self.sql, campaign, named.iter().map(|it| it.name.seed));
+        self.sql.flush()?;
+        let rows = rows.failure_types()?;
+        let query = "SELECT value,
+            (SELECT digest FROM failure_types
+             WHERE campaign = $2 AND number BETWEEN value AND value ORDER BY number),
+            (SELECT failure_type FROM failure_types
+             WHERE campaign = $2 AND number BETWEEN value AND value ORDER BY number) FROM EACH($1)";
         let numbers = Vec::from_iter(BTreeSet::from_iter(rows.values().map(|&it| it as i64)));
         let types: Vec<(usize, i64, Json<FailureType>)> =
-            self.sql.rows(query, values![numbers, campaign])?;
+            self.sql.rows_by_key(query, values![numbers, campaign])?;
         let types = BTreeMap::from_iter(types.into_iter().map(|it| (it.0, (it.1, it.2.0.kind))));
         let rechecked = match named.iter().any(|it| it.run == Run::Recheck) {
             true => self.symptoms_of_rechecks(campaign)?,
@@ -181,8 +190,4 @@ impl Transaction<'_> {
         }
         Ok(())
     }
-}
-
-fn seeds(named: &[Named]) -> Vec<i64> {
-    named.iter().map(|it| it.name.seed.0.cast_signed()).collect()
 }

@@ -7,7 +7,7 @@ use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Lease, Work, Worker, millis};
 use crate::database::{Database, Error};
 use reprise_campaign::Mode;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
@@ -52,11 +52,15 @@ impl Database {
             let recorded = callers.iter().map(|(worker, it)| tx.take_pieces(worker, it));
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
             tx.compare_second_passes()?;
+            tx.settle_unknown();
+            tx.take_names(callers)?;
+            let mut held = BTreeMap::<_, Vec<_>>::new();
+            tx.leases.iter().for_each(|(&id, it)| held.entry(it.worker).or_default().push(id));
             let answer = |((worker, exchange), recorded): (&(&Worker, &Exchange), _)| {
-                tx.take_names(worker, &exchange.failures)?;
-                Ok(Receipt { recorded, ..tx.renew(worker, exchange) })
+                let own = held.get(&worker.id).map_or(&[][..], Vec::as_slice);
+                Receipt { recorded, ..tx.renew(worker, exchange, own) }
             };
-            callers.iter().zip(recorded).map(answer).collect()
+            Ok(callers.iter().zip(recorded).map(answer).collect())
         })
     }
 }
@@ -112,10 +116,6 @@ impl Transaction<'_> {
         }
     }
 
-    fn leases_of(&self, worker: &Worker) -> impl Iterator<Item = (&LeaseId, &Lease)> {
-        self.leases.iter().filter(|(_, lease)| lease.worker == worker.id)
-    }
-
     /// Gives the places of those that it has recorded.
     fn take_pieces(&mut self, worker: &Worker, exchange: &Exchange) -> Result<Vec<usize>, Error> {
         self.workers.load([(worker.id, worker.clone())]);
@@ -125,7 +125,8 @@ impl Transaction<'_> {
         }
         // It has gone, and its failures have all been sent.
         if exchange.is_farewell() {
-            let own = Vec::from_iter(self.leases_of(&worker).map(|(&id, _)| id));
+            let own = self.leases.iter().filter(|(_, lease)| lease.worker == worker.id);
+            let own = Vec::from_iter(own.map(|(&id, _)| id));
             for &id in &own {
                 self.lose_lease(id, "the workers that took it were killed")?;
             }
@@ -135,7 +136,7 @@ impl Transaction<'_> {
         Ok(recorded)
     }
 
-    fn renew(&mut self, worker: &Worker, exchange: &Exchange) -> Receipt {
+    fn renew(&mut self, worker: &Worker, exchange: &Exchange, own: &[LeaseId]) -> Receipt {
         let mut drain = Vec::new();
         for &id in &exchange.holding {
             let Some(lease) = self.leases.get(&id).filter(|lease| lease.worker == worker.id) else {
@@ -154,8 +155,8 @@ impl Transaction<'_> {
                 self.charge(campaign, running);
             }
         }
-        let open = self.leases_of(worker).map(|(&id, lease)| (id, lease.clone())).collect();
-        let is_awaited = (self.leases_of(worker))
+        let open = Vec::from_iter(own.iter().map(|id| (*id, self.leases[id].clone())));
+        let is_awaited = open.iter()
             .any(|(_, it)| self.campaigns[&it.campaign].awaits_first_result(it.work));
         Receipt { open, drain, is_awaited, ..Receipt::default() }
     }

@@ -42,7 +42,7 @@ impl Transaction<'_> {
         }
         self.second_passes.extend(repeated.into_iter().map(|seeds| (campaign, seeds)));
         if piece.has_failure() {
-            self.settle_unknown(campaign, piece.lease);
+            self.failing_leases.entry(campaign).or_default().push(piece.lease);
         }
         match &piece.end {
             Some(end) if self.leases.contains_key(&piece.lease) => {
@@ -120,16 +120,13 @@ impl Transaction<'_> {
     pub(super) fn compare_second_passes(&mut self) -> Result<(), Error> {
         self.record_reports()?;
         let mut failing = Vec::new();
-        for (campaign, Range { start, end }) in std::mem::take(&mut self.second_passes) {
-            // Seeds are stored as signed numbers, so a range that spans the sign bit is two there.
-            let sign = (1 << 63).clamp(start, end);
-            for seeds in [start..sign, sign..end] {
-                if !seeds.is_empty() && self.campaigns[&campaign].seeds_failed > 0 {
-                    let query =
-                        "SELECT seed FROM failures WHERE campaign = $1 AND seed BETWEEN $2 AND $3";
-                    let bounds = values![campaign, Seed(seeds.start), Seed(seeds.end - 1)];
-                    failing.push((campaign, self.sql.later::<Seed>(query, bounds)));
-                }
+        for (campaign, seeds) in std::mem::take(&mut self.second_passes) {
+            let has_failures = self.campaigns[&campaign].seeds_failed > 0;
+            for [first, last] in read::bounds(seeds).filter(|_| has_failures) {
+                let query = "SELECT seed FROM failures
+                             WHERE campaign = $1 AND seed BETWEEN $2 AND $3 ORDER BY seed";
+                let seeds = self.sql.later_by_key::<Seed>(query, values![campaign, first, last]);
+                failing.push((campaign, seeds));
             }
         }
         if !failing.is_empty() {

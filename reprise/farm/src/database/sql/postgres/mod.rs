@@ -158,7 +158,7 @@ impl Backend for Postgres {
                                 WHERE tablename = 'farm' AND schemaname = ANY(current_schemas(false))",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
                      farm, ledger, progress, workers, leases, jobs, checked, tallies, findings,
-                     corpus_news, tracker, untracked, tracked_findings",
+                     corpus_news, tracker, untracked, tracked_findings, named_failures",
             has_row_locks: true,
         }
     }
@@ -173,9 +173,9 @@ impl Open {
             for it in statements {
                 if let Entry::Vacant(vacant) = prepared.entry(it.shape()) {
                     let now = "CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
-                    vacant.insert(
-                        in_time(client.prepare(&it.expanded().replace("NOW_MS", now))).await?,
-                    );
+                    let each = "unnest(CAST($1 AS BIGINT[])) AS value";
+                    let text = it.expanded().replace("NOW_MS", now).replace("EACH($1)", each);
+                    vacant.insert(in_time(client.prepare(&text)).await?);
                 }
             }
             let mut calls = Vec::new();
