@@ -23,6 +23,9 @@ const ATTEMPTS_MAX: usize = 3;
 const FEW_FAULTS: usize = 5;
 /// Beyond this many failures of an ignored symptom, only their seeds are kept, to save memory.
 const IGNORED_WITH_FEATURES_MAX: usize = 10_000;
+/// Each time that so many failures have come, all but about so many lose their features, which take most
+/// of the memory.
+const WITH_FEATURES: usize = 100_000;
 
 /// An event that the user is told of while the hunt runs.
 #[derive(Clone, Debug)]
@@ -50,6 +53,8 @@ pub struct Grouping {
     attempts: BTreeMap<Seed, Attempt>,
     /// The plans of examples, kept so that the build is asked for each only once.
     plans: BTreeMap<Seed, Plan>,
+    /// How many failures have come since features were last dropped.
+    fresh_failures: usize,
     changed: bool,
 }
 
@@ -80,6 +85,7 @@ impl Grouping {
             symptoms: BTreeMap::new(),
             attempts: BTreeMap::new(),
             plans: BTreeMap::new(),
+            fresh_failures: 0,
             changed: false,
         }
     }
@@ -102,6 +108,10 @@ impl Grouping {
             let is_spare = symptom.failures.len() >= IGNORED_WITH_FEATURES_MAX
                 && self.goal.ignores(&signature.failure_type);
             symptom.failures.insert(seed, (!is_spare).then_some(signature.features));
+            self.fresh_failures += 1;
+            if self.fresh_failures == WITH_FEATURES {
+                self.drop_ordinary_features();
+            }
         }
         for analysis in analyses {
             let (seed, replayed) = (analysis.seed, analysis.replayed);
@@ -116,6 +126,18 @@ impl Grouping {
         }
         self.rechecks.extend(rechecks.into_iter().map(|it| (it.id.clone(), it)));
         notices
+    }
+
+    /// Each symptom keeps those of its sample, and enough others to tell what is usual.
+    fn drop_ordinary_features(&mut self) {
+        self.fresh_failures = 0;
+        let all: usize = self.symptoms.values().map(|it| it.failures.len()).sum();
+        for symptom in self.symptoms.values_mut() {
+            let (sample, kept) = (symptom.sample(), symptom.failures.len() * WITH_FEATURES / all);
+            let others = symptom.failures.iter_mut();
+            let others = others.filter(|(seed, it)| it.is_some() && !sample.contains(seed));
+            others.skip(kept).for_each(|(_, features)| *features = None);
+        }
     }
 
     /// Says that no more seeds will be checked and no more rechecks made. A symptom that only a
@@ -289,12 +311,7 @@ impl Grouping {
             attribution: None,
             failure_type: plain,
             seeds: symptom.failures.len() as u64,
-            sample: varied_sample(
-                symptom
-                    .failures
-                    .iter()
-                    .filter_map(|(&seed, features)| Some((seed, features.as_ref()?))),
-            ),
+            sample: symptom.sample(),
             example_seed: seed,
             example_hash: hash,
             faults_before: plan.faults.len(),
@@ -382,8 +399,33 @@ impl Symptom {
         self.failures.contains_key(&seed)
     }
 
+    fn sample(&self) -> Vec<Seed> {
+        varied_sample(self.failures.iter().filter_map(|(&seed, it)| Some((seed, it.as_ref()?))))
+    }
+
     /// The example, and then every failure.
     fn seeds(&self) -> impl Iterator<Item = Seed> {
         [self.example.seed].into_iter().chain(self.failures.keys().copied())
     }
+}
+
+#[test]
+fn a_flood_keeps_few_features_and_yet_its_unusual_failures_are_in_the_sample() {
+    use reprise_driver::triage::{SAMPLE_MAX, Signature};
+    let failure: Failure = reprise_plan::Violation::new("safety", "stale", "It is stale.").into();
+    let (failure_type, mut batch) = (FailureType::of(&failure), Batch::default());
+    let example = Example { seed: Seed(0), failure, replayed: true, hash: None };
+    batch.examples.insert(failure_type.clone(), example);
+    let unusual = [177_777, 288_888].map(Seed);
+    for seed in (0..300_000).map(Seed) {
+        let features = FailureFeatures::from_numbers(vec![unusual.contains(&seed).into()]);
+        batch.failures.push((seed, Signature { failure_type: failure_type.clone(), features }));
+    }
+    let goal = Goal::new("0..300000".parse().unwrap());
+    let mut grouping = Grouping::new(BuildId::of(&[]), &goal, Vec::new());
+    grouping.add(batch);
+    let symptom = &grouping.symptoms[&failure_type];
+    assert_eq!(symptom.failures.len(), 300_000);
+    assert!(symptom.failures.values().flatten().count() <= WITH_FEATURES + SAMPLE_MAX);
+    assert!(unusual.iter().all(|seed| symptom.sample().contains(seed)));
 }

@@ -255,15 +255,53 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
     }
 }
 
+/// The URL of a balancer that picks one of these at random for each request.
+#[cfg(test)]
+fn balancer(urls: Vec<String>) -> String {
+    use std::io::{BufRead, BufReader, Write, copy};
+    let listener = std::net::TcpListener::bind(crate::fixtures::own_address()).unwrap();
+    let (url, mut luck) =
+        (format!("http://{}", listener.local_addr().unwrap()), fastrand::Rng::with_seed(1));
+    let mut pass_on = move |mut client: std::net::TcpStream| {
+        let address = urls[luck.usize(..urls.len())].trim_start_matches("http://");
+        let mut server = std::net::TcpStream::connect(address)?;
+        let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
+        request.read_line(&mut line)?;
+        write!(server, "{line}connection: close\r\n")?;
+        let mut rest = server.try_clone()?;
+        std::thread::spawn(move || copy(&mut request, &mut rest));
+        copy(&mut server, &mut client).and(client.shutdown(std::net::Shutdown::Both))
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(pass_on(it))));
+    url
+}
+
 #[test]
-#[should_panic(expected = "no such loan is open here")]
-fn known_issue_a_loan_is_known_only_to_the_coordinator_that_opened_it() {
+fn a_loan_is_found_behind_a_balancer_that_picks_a_coordinator_for_each_request() {
     let database = crate::fixtures::TestDatabase::sqlite();
-    let [(_one, opener), (_other, client)] = [(); 2].map(|()| crate::fixtures::serve(&database));
+    let all = [(); 4].map(|()| crate::fixtures::serve(&database));
     let (key, build) = (crate::api::Key::random(), BuildId::of(&[]));
-    let terms = LoanTerms { key, build, other_build: None, campaign: None };
-    opener.open_loan(&terms).unwrap();
-    let ask = |client: Client| client.with_token(&terms.key).about_loan(&LoanRequest::Want(0));
-    assert!(ask(opener).is_ok());
-    ask(client.apart()).unwrap();
+    let url = balancer(all.iter().map(|it| it.0.url().into()).collect());
+    let client = Client::new(&url, &key.0, None).unwrap().apart();
+    all[0].1.open_loan(&LoanTerms { key, build, other_build: None, campaign: None }).unwrap();
+    let missed = (0..200).filter(|_| client.about_loan(&LoanRequest::Want(0)).is_err()).count();
+    // Attempts also end after a second, which a busy machine may take.
+    assert!(missed <= 4, "{missed} of 200 requests missed it");
+}
+
+#[test]
+#[should_panic(expected = "cores for one run")]
+fn known_issue_a_borrower_asks_for_all_its_cores_while_it_makes_one_run_at_a_time() {
+    use crate::fixtures::{TestDatabase, fake, serve};
+    let (database, key) = (TestDatabase::sqlite(), crate::api::Key::random());
+    let (_coordinator, client) = serve(&database);
+    let build = client.upload(b"build").unwrap();
+    let terms = LoanTerms { key, build: build.clone(), other_build: None, campaign: None };
+    let loan = Loan::open(&client, terms, Cores { own: 1, wanted: 32, after: Duration::ZERO });
+    let jobs = || database.text("SELECT CAST(count(*) AS TEXT) FROM jobs").parse::<u32>().unwrap();
+    let _ = loan.run(&build, &fake::plan(reprise_plan::Seed(0)), RunMode::Once, &mut || {
+        (0..600).take_while(|_| jobs() == 0).for_each(|_| std::thread::sleep(POLL));
+        Err(RunError::DiffersElsewhere)
+    });
+    assert!(jobs() < 8, "it asks for {} cores for one run", jobs());
 }

@@ -4,7 +4,7 @@ use super::TICK;
 use super::cores::{Core, Cores};
 use super::search::Search;
 use crate::guided::{Searcher, Shared};
-use crate::recheck::EarlierBuilds;
+use crate::recheck::{EarlierBuilds, Shown};
 use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
 use reprise_driver::runner::{Build, Input, Run, Runner};
 use reprise_driver::triage::{BuildOracle, Oracle, TriageError, analyse};
@@ -41,6 +41,8 @@ pub(super) struct PoolState {
     pub to_recheck: Vec<RecheckTask>,
     /// How many of those are waiting or under way, or have ended since the clock was last read.
     rechecking: usize,
+    /// What those that have ended have shown.
+    shown: Shown,
     /// Results that are not yet in the database.
     pub batch: Batch,
     pub searchers: usize,
@@ -110,6 +112,7 @@ impl ThreadPool {
             search,
             to_recheck,
             rechecking,
+            shown: Shown::default(),
             batch,
             searchers: jobs,
             shrinkers: 0,
@@ -280,13 +283,25 @@ impl ThreadPool {
     }
 
     fn recheck(&self, runner: &mut Runner, mut task: RecheckTask) -> Result<(), Error> {
+        let goal = &self.campaign.goal;
+        let left_out = self.pool_state().shown.leave_out(goal, &task);
+        if let Some(recheck) = left_out {
+            let mut pool_state = self.pool_state();
+            pool_state.search.has_found = true;
+            pool_state.batch.rechecks.push(recheck);
+            return Ok(());
+        }
         self.earlier_builds.expand(&mut task);
-        let recheck = task.run(&self.campaign.goal, runner, |cpu| {
+        let recheck = task.run(goal, runner, |cpu| {
             self.pool_state().charge_rechecking(cpu);
             !self.is_stopped()
         })?;
         // A resumed hunt starts again on one that was cut short.
-        self.pool_state().batch.rechecks.extend(Some(recheck).filter(|_| !self.is_stopped()));
+        if !self.is_stopped() {
+            let mut pool_state = self.pool_state();
+            pool_state.shown.add_recheck(goal, &recheck);
+            pool_state.batch.rechecks.push(recheck);
+        }
         Ok(())
     }
 

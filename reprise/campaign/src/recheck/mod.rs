@@ -8,6 +8,7 @@
 
 mod backlog;
 mod evidence;
+mod first;
 mod fix;
 mod local;
 mod on_farm;
@@ -20,6 +21,7 @@ pub use backlog::Backlog;
 pub use evidence::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
 };
+pub use first::Shown;
 pub use fix::{Conclusion, FixCheck, nondeterminism};
 pub(crate) use local::EarlierBuilds;
 pub use local::LocalRechecker;
@@ -183,6 +185,9 @@ impl Recheck {
     pub fn label(&self) -> Label {
         match self {
             Recheck { reproduced_as: Some(_), .. } => Label::Known,
+            Recheck { gone_on: Some(_), error: Some(why), .. } if why == first::LEFT_OUT => {
+                Label::Gone
+            }
             Recheck { error: Some(_), .. } => Label::NotRun,
             Recheck { gone_on: Some(_), .. } => Label::Gone,
             Recheck { outside: Some(_), .. } => Label::OutsideProfile,

@@ -44,6 +44,51 @@ fn a_few_failing_variations_are_a_finding_and_keep_the_old_one_from_being_gone()
     workdir.json(1, &format!("replay {}", first_id(&hunt)));
 }
 
+/// Three open findings, whose bugs fail different lots.
+fn with_three_findings() -> (Workdir, [&'static str; 3]) {
+    let bugs = [
+        "0..3000/1/fresh_reads/stale/An old answer.",
+        "3000..6000/1/fresh_reads/lost/No answer.",
+        "6000..10000/1/fresh_reads/wrong/A wrong answer.",
+    ];
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &bugs);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..100 --no-shrink -j1"));
+    assert_eq!(list(&found["findings"]).len(), 3);
+    (workdir, bugs)
+}
+
+#[test]
+fn a_hunt_for_the_first_bug_leaves_out_rechecks_only_once_it_fails() {
+    let (workdir, bugs) = with_three_findings();
+    let labels = |status, name, bugs: &[&str], options| {
+        let build = workdir.plant(name, bugs);
+        let hunt =
+            workdir.json(status, &format!("hunt {build} --seeds 0..1 --no-shrink -j1 {options}"));
+        assert!(list(&hunt["findings"]).iter().all(|it| it["label"] == "known"), "{hunt:#}");
+        let mut labels =
+            Vec::from_iter(list(&hunt["rechecks"]).iter().map(|it| text(&it["label"])));
+        labels.sort_unstable();
+        labels.join(" ")
+    };
+    assert_eq!(labels(1, "edited", &bugs, "--first"), "known not_run not_run");
+    assert_eq!(labels(1, "edited", &bugs, ""), "known known known");
+    for (name, bug) in ["a", "b", "c"].into_iter().zip(bugs) {
+        assert!(labels(1, name, &[bug], "--first").starts_with("known not_"));
+    }
+    assert_eq!(labels(0, "fixed", &[], "--first"), ["not_reproduced"; 3].join(" "));
+}
+
+#[test]
+#[should_panic(expected = "rechecks ran past the budget")]
+fn known_issue_no_limit_bounds_the_rechecks_of_open_findings() {
+    let (workdir, _) = with_three_findings();
+    let fixed = workdir.plant("fixed", &[]);
+    let hunt = workdir.json(0, &format!("hunt {fixed} --blind --budget 0.001 -j1"));
+    let runs: u64 = list(&hunt["rechecks"]).iter().map(|it| number(&it["rerun"])).sum();
+    assert!(runs < 100, "rechecks ran past the budget");
+}
+
 fn verify(workdir: &Workdir, id: &str, build: &str) -> bool {
     workdir.run(&format!("verify {id} --build ./{build} -j2 --seeds 0")).succeeded()
 }

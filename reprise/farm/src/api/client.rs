@@ -16,8 +16,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 use ureq::http::Method;
 
-/// Behind one address, each attempt may reach any coordinator.
-const ATTEMPTS_AT_A_LOAN: u32 = 8;
+/// Behind one address, each attempt may reach any coordinator. A helper leaves if all miss, and it
+/// makes hundreds of requests, so that must be rare even among eight coordinators.
+const ATTEMPTS_AT_A_LOAN: usize = 96;
 
 /// A connection to a farm. Each call blocks, and moves on to another coordinator if one fails.
 /// Clones share their connections.
@@ -191,7 +192,7 @@ impl Client {
     pub(crate) fn about_loan(&self, request: &LoanRequest) -> Result<LoanReply, Error> {
         let began = Instant::now();
         let mut reply = self.post("/loan", request);
-        for _ in 1..ATTEMPTS_AT_A_LOAN {
+        for _ in 1..ATTEMPTS_AT_A_LOAN / self.0.addresses() {
             if reply.is_err() && began.elapsed() < 2 * LOAN_BEAT {
                 reply = self.post("/loan", request);
             }

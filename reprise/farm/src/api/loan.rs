@@ -74,7 +74,7 @@ pub(crate) enum LoanReply {
     Order(Numbered),
     /// An order's run, for the borrower.
     Run(String),
-    /// The borrower must make this run itself.
+    /// The borrower must make this run itself, or the helper is no longer wanted.
     NotRun,
     /// There is nothing yet.
     Later,

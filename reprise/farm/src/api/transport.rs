@@ -153,6 +153,10 @@ impl Transport {
         Transport { token: format!("Bearer {}", token.0), ..self.clone() }
     }
 
+    pub fn addresses(&self) -> usize {
+        self.urls.len()
+    }
+
     pub fn has_been_answered(&self) -> bool {
         self.answered.load(Relaxed)
     }

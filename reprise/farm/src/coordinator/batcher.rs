@@ -27,6 +27,8 @@ const PAUSE_PER_EXCHANGE: Duration = Duration::from_millis(4);
 /// grow with the farm.
 const BATCHES_PER_POLL: u32 = 5;
 const EXCHANGES_MAX: usize = 4096;
+/// A batch takes no more exchanges once it has this much. Parsed, they take ten times the memory.
+const BYTES_MAX: usize = 4 << 20;
 /// A large batch is parsed on several threads.
 const READERS_MAX: usize = 4;
 const EXCHANGES_A_READER: usize = 64;
@@ -58,12 +60,27 @@ fn serve_batches(db: &Database, corpora: &Corpora, queue: &Receiver<Waiting>) {
     while let Ok(first) = queue.recv() {
         // Whoever has stopped waiting will ask again.
         let all = [first].into_iter().chain(queue.try_iter()).filter(|it| !it.answer.is_closed());
-        let all = read_all(all.take(EXCHANGES_MAX).collect());
+        let (all, is_full) = take_batch(all, |it| it.message.bytes.len());
+        let all = read_all(all);
         let (start, pause_between) = (Instant::now(), PAUSE_PER_EXCHANGE * all.len() as u32);
         let pause_between =
             pause_between.max(serve(db, corpora, all) / BATCHES_PER_POLL).min(PAUSE_MAX);
-        std::thread::sleep(pause_between.saturating_sub(start.elapsed()).max(PAUSE_MIN));
+        let pause = pause_between.saturating_sub(start.elapsed()).max(PAUSE_MIN);
+        std::thread::sleep(if is_full { PAUSE_MIN } else { pause });
     }
+}
+
+/// Also says whether the batch is full.
+fn take_batch<T>(queue: impl Iterator<Item = T>, size: impl Fn(&T) -> usize) -> (Vec<T>, bool) {
+    let (mut batch, mut bytes) = (Vec::new(), 0);
+    for waiting in queue {
+        bytes += size(&waiting);
+        batch.push(waiting);
+        if bytes >= BYTES_MAX || batch.len() == EXCHANGES_MAX {
+            return (batch, true);
+        }
+    }
+    (batch, false)
 }
 
 fn read_all(mut all: Vec<Waiting>) -> Vec<(Waiting, Exchange)> {
@@ -122,4 +139,11 @@ fn serve(db: &Database, corpora: &Corpora, mut all: Vec<(Waiting, Exchange)>) ->
         let _ = waiting.answer.send(answer);
     }
     pause.unwrap_or_default()
+}
+
+#[test]
+fn a_batch_is_bounded_in_bytes_and_leaves_the_rest_in_the_queue() {
+    let mut queue = [8, 1, 1, 1, 1, 3].into_iter();
+    let batches = [(); 3].map(|()| take_batch(&mut queue, |mib| mib << 20));
+    assert_eq!(batches, [(vec![8], true), (vec![1; 4], true), (vec![3], false)]);
 }

@@ -228,7 +228,9 @@ impl State {
 
     fn take_order(&mut self, helper: LeaseId) -> Option<LoanReply> {
         let has_room = self.helpers.len() < 2 * LoanTerms::CORES_MAX as usize;
-        if self.is_closed || !(has_room || self.helpers.contains_key(&helper)) {
+        if self.is_closed {
+            return Some(LoanReply::NotRun);
+        } else if !(has_room || self.helpers.contains_key(&helper)) {
             return Some(LoanReply::Later);
         }
         self.helpers.insert(helper, Instant::now());

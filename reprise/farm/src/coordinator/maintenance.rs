@@ -30,6 +30,10 @@ impl Maintenance {
             *app.swept.lock().expect("nothing panics over it") = Instant::now();
             Ok(())
         };
+        let trim = || {
+            super::allocator::trim();
+            Ok(())
+        };
         Maintenance(vec![
             repeat("lend", Duration::from_millis(50), move || loans.step(&lender)),
             repeat("revoke", Duration::from_secs(1), revoke),
@@ -42,6 +46,7 @@ impl Maintenance {
             repeat("corpus", Duration::from_millis(300), move || corpora.step()),
             repeat("chunks", Duration::from_secs(1), move || keeper.tend_chunks()),
             repeat("tidy", Duration::from_secs(3), move || db.tidy()),
+            repeat("trim", Duration::from_secs(1), trim),
         ])
     }
 }

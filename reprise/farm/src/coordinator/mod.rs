@@ -5,6 +5,7 @@
 //! `database` module makes every decision about leases and shares. A coordinator never runs a
 //! build.
 
+mod allocator;
 mod api_error;
 mod app;
 mod auth;

@@ -13,6 +13,8 @@
 //! No run is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
 //! core while another has work, or on the strength of a guess.
 //!
+//! A search gets no more cores than the farm can record the failures of.
+//!
 //! Choices are made from a snapshot, under no lock. What other coordinators choose meanwhile shows in
 //! the next snapshot, and is evened out then.
 
@@ -85,6 +87,9 @@ pub(super) struct Scheduler {
     builds: HashMap<BuildId, usize>,
     /// How many users have seeds to check, in each tier.
     searching: [u64; 2],
+    /// The [burden](Progress::burden) of all campaigns, and how many are searching and have failures.
+    burden: f64,
+    failing: usize,
     /// How far each tier's floor may rise.
     pub floors: [i64; 2],
 }
@@ -134,7 +139,21 @@ impl Scheduler {
         let jobs = jobs.rows()?.into_iter().filter_map(with_place).collect();
         let searching = |tier| users.iter().filter(|it| it.is_searching && it.tier == tier).count();
         let searching = [0, 1].map(|tier| searching(tier) as u64);
-        Ok(Scheduler { farm, now, campaigns, jobs, users, builds, searching, floors: [0; 2] })
+        let all = || campaigns.iter().map(|it| &it.progress);
+        let burden = all().map(Progress::burden).sum();
+        let failing = all().filter(|it| it.seeds_failed > 0 && it.ending.is_none()).count();
+        Ok(Scheduler {
+            farm,
+            now,
+            campaigns,
+            jobs,
+            users,
+            builds,
+            searching,
+            burden,
+            failing,
+            floors: [0; 2],
+        })
     }
 
     /// The next lease of a worker that has these builds at hand, if there is anything to do. It is
@@ -203,6 +222,7 @@ impl Scheduler {
         (progress.leases, progress.used) = (progress.leases + 1, progress.used + time);
         (user.leases, user.used) = (user.leases + 1, user.used + time);
         user.has_slow_runs |= has_slow_runs(progress);
+        self.burden += progress.burden_of_a_lease();
         Some(Order { worker: worker.id, campaign: *id, choice })
     }
 
@@ -219,6 +239,7 @@ impl Scheduler {
             it.available > 0
                 && self.users[it.user].tier == tier
                 && self.room_for_untried(it) > 0
+                && self.room_for_failures(it) > 0
                 && !it.progress.skips(worker.id, now)
                 && (it.progress.suspects.is_empty() || self.offer(it, worker, held).is_some())
         };
@@ -245,7 +266,10 @@ impl Scheduler {
                 job.suits(worker, self.farm.worker_counts)
                     && !self.campaigns[*place].progress.skips(worker.id, now)
             };
-            !job.leased && user(*place).tier == tier && (job.has_waited(now) || suits())
+            !job.leased
+                && user(*place).tier == tier
+                && (!job.is_search() || self.room_for_failures(&self.campaigns[*place]) > 0)
+                && (job.has_waited(now) || suits())
         };
         let jobs = self.jobs.iter().enumerate().filter(can_do);
         let jobs = Vec::from_iter(jobs.map(|(number, (_, place, job))| (number, *place, job)));
@@ -321,7 +345,16 @@ impl Scheduler {
     fn room(&self, campaign: &Campaign, worker: &Worker) -> usize {
         let left = self.three_quarters().saturating_sub(self.users[campaign.user].leases);
         let left = if self.has_rival(campaign.user, worker) { left } else { u64::MAX };
-        left.min(self.room_for_untried(campaign)) as usize
+        left.min(self.room_for_untried(campaign)).min(self.room_for_failures(campaign)) as usize
+    }
+
+    /// A campaign may have what the others leave of the farm's capacity to record, or else an equal part.
+    fn room_for_failures(&self, Campaign { progress, .. }: &Campaign) -> u64 {
+        if progress.seeds_failed == 0 {
+            return u64::MAX;
+        }
+        let spare = (1.0 - self.burden).max(1.0 / self.failing.max(1) as f64 - progress.burden());
+        (spare / progress.burden_of_a_lease()).ceil() as u64
     }
 
     /// Whether a user must leave a quarter of the cores, since another has seeds for this worker, even

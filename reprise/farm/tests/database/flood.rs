@@ -1,7 +1,7 @@
-//! What a flood costs PostgreSQL, in pages read and in statements.
+//! What a flood costs, in PostgreSQL's pages and statements, and how many cores it gets.
 
 use crate::farm::*;
-use reprise_farm::api::{Exchange, FarmId};
+use reprise_farm::api::{End, Exchange, FarmId};
 use reprise_farm::fixtures::{FakeWorker, Postgres, TestDatabase};
 use reprise_plan::Seed;
 use std::time::Duration;
@@ -24,7 +24,8 @@ fn metered_farm() -> Farm {
 fn cost(farm: &mut Farm, column: &str, work: impl FnOnce(&mut Farm)) -> u64 {
     farm.database.execute("SELECT pg_stat_statements_reset()");
     work(farm);
-    let sum = format!("SELECT sum({column}) FROM pg_stat_statements WHERE query NOT LIKE 'VACUUM%'");
+    let sum =
+        format!("SELECT sum({column}) FROM pg_stat_statements WHERE query NOT LIKE 'VACUUM%'");
     farm.database.text(&sum).parse().unwrap()
 }
 
@@ -57,7 +58,9 @@ fn postgres_reads_no_more_for_a_failure_when_its_campaign_has_outgrown_the_stati
         let workers = &mut [FakeWorker::new("worker", always)];
         (0..8).for_each(|_| farm.round(workers));
         let mut pages = |farm: &mut Farm| {
-            cost(farm, "shared_blks_hit + shared_blks_read", |it| go_through_a_lease(it, id, workers))
+            cost(farm, "shared_blks_hit + shared_blks_read", |it| {
+                go_through_a_lease(it, id, workers)
+            })
         };
         let (before, FarmId(number)) = (pages(&mut farm), id);
         farm.database.execute(&format!(
@@ -89,4 +92,51 @@ fn postgres_gets_a_few_statements_for_any_number_of_heartbeats_and_keeps_no_sett
     });
     assert!(with < without + 100, "{without} statements without heartbeats, and {with} with them");
     assert_eq!(farm.database.text("SELECT count(*) FROM named_failures"), "0");
+}
+
+#[test]
+fn floods_get_only_the_cores_whose_failures_can_be_recorded_and_a_colleague_gets_the_rest() {
+    let mut farm = Farm::on(TestDatabase::sqlite());
+    let mut workers = fake_workers(60, |seed| always(seed).filter(|_| seed.0 < 1 << 40));
+    // Ten of these cores make 10,000 failures a second.
+    workers.iter_mut().for_each(|it| it.seed_time = Duration::from_millis(1));
+    let mut cores = |farm: &mut Farm, campaigns: &[FarmId]| {
+        for _ in 0..6 {
+            for worker in &mut workers {
+                worker.work(100);
+                worker.end(End::Done);
+            }
+            farm.talk_to_all(&mut workers);
+            farm.db.sweep().unwrap();
+        }
+        Vec::from_iter(campaigns.iter().map(|&id| farm.status(id).leases))
+    };
+    let first = farm.submit("ann", "0..1000000");
+    let alone = cores(&mut farm, &[first]);
+    assert!((9..=11).contains(&alone[0]), "{alone:?}");
+    let [second, colleague] = [("bob", "0..1000000"), ("cy", "2000000000000..3000000000000")]
+        .map(|(user, seeds)| farm.submit(user, seeds));
+    let all = cores(&mut farm, &[first, second, colleague]);
+    assert!(all[0].min(all[1]) >= 4 && all[0] + all[1] <= 17 && all[2] >= 40, "{all:?}");
+}
+
+#[test]
+fn a_flood_gives_back_the_cores_that_it_got_before_its_first_failure() {
+    let (farm, mut workers) = (Farm::on(TestDatabase::sqlite()), fake_workers(60, never));
+    let id = farm.submit("ann", "0..1000000");
+    workers.iter_mut().for_each(|it| it.seed_time = Duration::from_millis(1));
+    for _ in 0..3 {
+        workers.iter_mut().for_each(|it| it.work(u64::MAX));
+        farm.talk_to_all(&mut workers);
+        farm.db.sweep().unwrap();
+    }
+    assert_eq!(farm.status(id).leases, 60);
+    for _ in 0..6 {
+        for worker in &mut workers {
+            worker.symptom = always;
+            worker.work(20);
+        }
+        farm.talk_to_all(&mut workers);
+    }
+    assert!((1..20).contains(&farm.status(id).leases), "{:?}", farm.status(id));
 }

@@ -1,7 +1,7 @@
 //! A hunt from an empty state directory runs every open finding of its owner's, or does not pass.
 
 use crate::farm::*;
-use reprise_campaign::{Recheck, RecheckTask};
+use reprise_campaign::{Label, Recheck, RecheckTask};
 use reprise_driver::triage::FindingId;
 use reprise_farm::api::{Commit, FarmId, Source, Submission, Task};
 use reprise_farm::database::Settings;
@@ -11,6 +11,7 @@ use std::time::Duration;
 
 on_both_databases!(
     every_hunt_rechecks_every_open_finding,
+    a_hunt_that_has_its_first_bug_makes_only_the_rechecks_that_may_name_it,
     a_hunt_passes_with_over_a_thousand_open_findings_once_it_has_run_them_all,
     a_hunt_waits_for_its_postponed_rechecks_and_one_of_them_can_fail_it,
     a_postponed_recheck_is_made_although_its_finding_has_been_renamed,
@@ -62,6 +63,28 @@ fn every_hunt_rechecks_every_open_finding(database: TestDatabase) {
         farm.db.export(id).unwrap().rechecks.iter().filter(|it| it.error.is_none()).count()
     });
     assert_eq!(made, [OPEN; 2]);
+}
+
+fn a_hunt_that_has_its_first_bug_makes_only_the_rechecks_that_may_name_it(database: TestDatabase) {
+    let (mut farm, mut workers) = with_open_findings(database);
+    (0..20).for_each(|_| farm.round(&mut workers));
+    let mut outcome = |build, symptom: fn(Seed) -> Option<String>| {
+        let id = hunt(&farm, build, |it| (it.goal.first, it.goal.shrink) = (true, false));
+        workers.iter_mut().for_each(|it| it.symptom = symptom);
+        let findings = farm.finish(id, &mut workers[..2]).findings;
+        let export = farm.db.export(id).unwrap();
+        assert!(
+            export.rechecks.len() >= OPEN && export.rechecks.iter().any(|it| it.error.is_none())
+        );
+        let known = export.findings.iter().filter(|it| it.0.label == Label::Known).count();
+        (findings, known, export.rechecks.iter().filter(|it| it.error.is_some()).count())
+    };
+    let old_bug =
+        outcome("edited", |seed| [33, 100].contains(&seed.0).then(|| "symptom 33".into()));
+    assert!(matches!(old_bug, (1, 1, 60..)), "{old_bug:?}");
+    let only_in_rechecks = outcome("new", |seed| (seed.0 != 100).then(|| "hang".into()));
+    assert!(matches!(only_in_rechecks, (1, _, 60..)), "{only_in_rechecks:?}");
+    assert_eq!(outcome("new", never), (0, 0, 0));
 }
 
 fn the_findings_of_another_branch_are_all_rechecked(database: TestDatabase) {

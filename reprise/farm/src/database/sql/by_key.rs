@@ -14,9 +14,15 @@ use crate::database::Error;
 impl Sql {
     /// As [`Sql::later`], but the index must be one that gives the query's order. It needs a transaction.
     pub fn later_by_key<T: Columns>(&mut self, text: &'static str, values: Vec<Value>) -> Later<T> {
-        self.change("SELECT 1 /* not in SQLite */, set_config('enable_sort', 'off', true)", values![]);
+        self.change(
+            "SELECT 1 /* not in SQLite */, set_config('enable_sort', 'off', true)",
+            values![],
+        );
         let later = self.later(text, values);
-        self.change("SELECT 1 /* not in SQLite */, set_config('enable_sort', 'on', true)", values![]);
+        self.change(
+            "SELECT 1 /* not in SQLite */, set_config('enable_sort', 'on', true)",
+            values![],
+        );
         later
     }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
-/// Grouping holds a campaign's failures in a coordinator's memory, at 200 to 450 bytes each.
+/// Grouping holds a campaign's failures in a coordinator's memory, most at 60 bytes each.
 const FAILURES_MAX: u64 = 1_000_000;
 /// Ignored failures do not count towards [`FAILURES_MAX`]. Grouping keeps little more than their
 /// seeds, but that too must have a bound.
@@ -20,6 +20,11 @@ const IGNORED_FAILURES_MAX: u64 = 10_000_000;
 /// number. A campaign stops at these limits, and lists the symptoms of all the seeds that it checked.
 const SYMPTOMS_MAX: usize = 10_000;
 const EXAMPLE_BYTES_MAX: usize = 96 << 20;
+/// The failures that a farm sets out to record in a second, which is well within what it can. Workers could
+/// make any number. See journal/bugs/kf-11-flood-overwhelms-the-coordinators.md.
+const FAILURES_A_SECOND_MAX: f64 = 10_000.0;
+/// A failing short run comes with its plan, and so counts as this many.
+const FAILURES_PER_SHORT_RUN: u64 = 8;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 /// The start of 2025, in milliseconds. Leases' numbers count from there, which lasts for 34 years.
@@ -389,6 +394,19 @@ impl Progress {
         self.seeds_leased += count;
         let price = price(self.each(self.seeds_cpu), each) * count as u32;
         (Work::Seeds { start, until: start + count }, millis(price))
+    }
+
+    /// The part of what a farm can record that each of its leases takes up.
+    pub fn burden_of_a_lease(&self) -> f64 {
+        let failures = self.seeds_failed + self.guided_failed * (FAILURES_PER_SHORT_RUN - 1);
+        let time =
+            self.search_cpu().saturating_sub(self.shrink_cpu).max(self.seeds_held).max(GUESS);
+        failures as f64 / time.as_secs_f64() / FAILURES_A_SECOND_MAX
+    }
+
+    /// That of all its leases.
+    pub fn burden(&self) -> f64 {
+        self.burden_of_a_lease() * self.leases as f64
     }
 
     /// How long this many of its seeds are likely to hold a core.

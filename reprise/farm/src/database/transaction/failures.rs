@@ -152,7 +152,8 @@ impl Transaction<'_> {
         }
         for ((campaign, reports), (failures, types)) in reports.into_iter().zip(rows) {
             let types = types.rows()?.into_iter();
-            self.failure_types.extend(types.map(|(digest, it)| ((campaign, digest), it.try_into().ok())));
+            self.failure_types
+                .extend(types.map(|(digest, it)| ((campaign, digest), it.try_into().ok())));
             self.record(campaign, &reports, failures.failure_types()?)?;
             self.campaigns.row(campaign).settle(self.now);
         }

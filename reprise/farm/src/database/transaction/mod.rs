@@ -19,6 +19,7 @@ mod leases;
 mod loans;
 mod mismatch;
 mod named_failures;
+mod needless_rechecks;
 mod rechecks;
 mod reports;
 mod results;

@@ -88,7 +88,8 @@ impl Transaction<'_> {
     }
 
     fn save_names(&mut self, campaign: FarmId, named: &[Named], are_awaited: bool) {
-        let row = |it: &Named| values![campaign, it.name.seed, it.name.symptom, are_awaited, Json(it)];
+        let row =
+            |it: &Named| values![campaign, it.name.seed, it.name.symptom, are_awaited, Json(it)];
         self.sql.insert("INSERT INTO named_failures VALUES ROWS", named.iter().map(row).collect());
     }
 

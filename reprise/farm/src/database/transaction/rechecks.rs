@@ -63,13 +63,17 @@ fn next_parts(
 }
 
 impl Database {
-    /// Gives more jobs to the campaigns that have postponed rechecks or backlogs. Call it a few times a second.
+    /// Gives more jobs to the campaigns that have postponed rechecks or backlogs, and takes back needless
+    /// ones. Call it a few times a second.
     pub fn queue_rechecks(&self) -> Result<(), Error> {
         let query = r#"SELECT campaign, state FROM progress WHERE open = 1
                        AND state NOT LIKE '%"rechecking":0,%'"#;
         let open: Vec<(_, Json<Progress>)> = self.pool.ask(|sql| sql.rows(query, values![]))?;
         let waiting = open.iter().filter(|(_, Json(it))| it.awaits_rechecks());
-        let results = Vec::from_iter(waiting.map(|(id, Json(it))| self.queue_rechecks_of(*id, it)));
+        let results = Vec::from_iter(waiting.map(|(id, Json(it))| {
+            self.queue_rechecks_of(*id, it)?;
+            self.drop_needless_rechecks(*id, it)
+        }));
         results.into_iter().collect()
     }
 

@@ -11,6 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
 const OVERDUE: i64 = 15_000;
+/// A campaign with such a burden got its cores before its failures were known, and must give them back.
+const BURDEN_MAX: f64 = 2.0;
 
 /// What some campaigns have to say to one exchange.
 #[derive(Default)]
@@ -156,18 +158,19 @@ impl Transaction<'_> {
             }
         }
         let open = Vec::from_iter(own.iter().map(|id| (*id, self.leases[id].clone())));
-        let is_awaited = open.iter()
-            .any(|(_, it)| self.campaigns[&it.campaign].awaits_first_result(it.work));
+        let is_awaited =
+            open.iter().any(|(_, it)| self.campaigns[&it.campaign].awaits_first_result(it.work));
         Receipt { open, drain, is_awaited, ..Receipt::default() }
     }
 
     fn should_drain(&self, lease: &Lease) -> bool {
-        let (progress, is_overdue) =
-            (&self.campaigns[&lease.campaign], self.now - lease.granted > OVERDUE);
+        let progress = &self.campaigns[&lease.campaign];
+        let is_flooding = progress.burden() - progress.burden_of_a_lease() > BURDEN_MAX;
+        let must_yield = is_flooding || self.now - lease.granted > OVERDUE;
         let (start, next) = match lease.work {
             Work::Seeds { start, until } => (start, lease.next_seed().unwrap_or(until)),
             Work::Job(id) => {
-                return self.jobs[&id].is_search() && (is_overdue || progress.ending.is_some());
+                return self.jobs[&id].is_search() && (must_yield || progress.ending.is_some());
             }
         };
         // A drain cuts a guided seed short, and it would be begun again for ever.
@@ -175,6 +178,6 @@ impl Transaction<'_> {
         // A limit may leave seeds that are owed, but no short runs.
         (lease.left.is_empty() && progress.ending == Some(Ending::Limit))
             || next >= progress.wanted_until()
-            || (is_overdue && !would_be_in_vain)
+            || (must_yield && !would_be_in_vain)
     }
 }

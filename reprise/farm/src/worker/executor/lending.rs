@@ -48,8 +48,8 @@ pub fn help(
                 last_run = Instant::now();
                 report.send_if_due()?;
             }
+            Ok(LoanReply::NotRun) | Err(_) => return Ok(End::Done),
             Ok(_) => {}
-            Err(_) => return Ok(End::Done),
         }
     }
     let _ = client.about_loan(&LoanRequest::Leave(lease, answer));
