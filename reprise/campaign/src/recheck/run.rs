@@ -129,7 +129,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let (variations, catalog) = (&self.task.finding.variations, self.catalog.clone());
         let (mut alike, gone_on) = (0, self.recheck.gone_on.clone());
         for plan in variations.plans(&catalog) {
-            if self.stopped {
+            if self.stopped || (alike == 0 && self.fails_by_another_hang()) {
                 break;
             }
             alike += usize::from(self.try_plan(plan, &self.task.profile, Source::Variation)?);
@@ -188,6 +188,14 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     /// A hang takes long but has few events.
     fn has_hung(&self) -> bool {
         self.recheck.remaining.iter().any(|it| it.failure.kind == FailureKind::Hang)
+    }
+
+    /// Each further run may then take seconds, and could not change the verdict.
+    fn fails_by_another_hang(&self) -> bool {
+        let is_one = |it: &Remaining| {
+            it.failure.kind == FailureKind::Hang && !self.task.has_its_symptom(&it.failure)
+        };
+        self.recheck.remaining.iter().any(is_one) && self.recheck.fails(self.goal)
     }
 
     /// A seed's plan on this build, unless that refuses the profile.

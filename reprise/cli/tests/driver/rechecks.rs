@@ -80,6 +80,17 @@ fn a_hunt_for_the_first_bug_leaves_out_rechecks_only_once_it_fails() {
 }
 
 #[test]
+fn a_new_hang_is_not_met_again_by_every_variation_of_an_old_finding() {
+    let workdir = Workdir::new();
+    workdir.profile("panic.toml", &["die_by_panic"]);
+    workdir.profile("hang.toml", &["die_by_standstill"]);
+    workdir.json(1, "hunt --build CLEAN --profile panic.toml --seeds 0..100 --first -j1");
+    let hunt =
+        workdir.json(1, "hunt --build CLEAN --profile hang.toml --seeds 0..1 --no-shrink -j1");
+    assert_eq!(hunt["rechecks"][0]["remaining"][0]["variations"], 1);
+}
+
+#[test]
 #[should_panic(expected = "rechecks ran past the budget")]
 fn known_issue_no_limit_bounds_the_rechecks_of_open_findings() {
     let (workdir, _) = with_three_findings();
