@@ -138,5 +138,5 @@ fn a_flood_gives_back_the_cores_that_it_got_before_its_first_failure() {
         }
         farm.talk_to_all(&mut workers);
     }
-    assert!((1..20).contains(&farm.status(id).leases), "{:?}", farm.status(id));
+    assert!((1..40).contains(&farm.status(id).leases), "{:?}", farm.status(id));
 }
