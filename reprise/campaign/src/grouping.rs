@@ -412,7 +412,7 @@ impl Symptom {
 #[test]
 fn a_flood_keeps_few_features_and_yet_its_unusual_failures_are_in_the_sample() {
     use reprise_driver::triage::{SAMPLE_MAX, Signature};
-    let failure: Failure = reprise_plan::Violation::new("safety", "stale", "It is stale.").into();
+    let failure = reprise_plan::Violation::new("safety", "stale", "It is stale.").into();
     let (failure_type, mut batch) = (FailureType::of(&failure), Batch::default());
     let example = Example { seed: Seed(0), failure, replayed: true, hash: None };
     batch.examples.insert(failure_type.clone(), example);

@@ -98,7 +98,7 @@ fn results<R: Replayer>(
     let next_few = move || {
         let results = (!plans.is_empty()).then(|| replayer.run_some(&plans))?;
         plans.drain(..results.len());
-        Some(results)
+        Some(results).filter(|it| !it.is_empty())
     };
     std::iter::from_fn(next_few).flatten()
 }

@@ -19,7 +19,8 @@ pub trait Replayer {
         each: &mut dyn FnMut(TraceEvent),
     ) -> Result<(), Self::Error>;
 
-    /// Runs as many of the first plans as it can at once, and says how each failed.
+    /// Runs as many of the first plans as it can at once, and says how each failed. If it runs none, no
+    /// more experiments are made.
     fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, Self::Error>>;
 
     /// Whether the build refused the plan, as an old build does with a field that it does not know.
@@ -51,6 +52,8 @@ pub struct BuildReplayer<'a> {
     pub jobs: usize,
     /// What the runs have cost so far.
     pub cpu: Duration,
+    /// What experiments may still cost.
+    pub cpu_for_experiments: Duration,
     /// How the first traced run ended, which shows whether tracing changed it.
     pub first_trace: Option<Run>,
 }
@@ -67,6 +70,7 @@ impl<'a> BuildReplayer<'a> {
             folders: Vec::new(),
             jobs: 1,
             cpu: Duration::ZERO,
+            cpu_for_experiments: Duration::MAX,
             first_trace: None,
         }
     }
@@ -88,9 +92,14 @@ impl Replayer for BuildReplayer<'_> {
     }
 
     fn run_some(&mut self, plans: &[&Plan]) -> Vec<Result<Option<Failure>, RunError>> {
+        if self.cpu_for_experiments.is_zero() {
+            return Vec::new();
+        }
         let inputs: Vec<_> = plans.iter().take(self.jobs).map(|plan| Input::Plan(plan)).collect();
         let runs = self.runner.run_each(&inputs, self.jobs);
-        self.cpu += runs.iter().flatten().map(|run| run.cpu).sum();
+        let cpu = runs.iter().flatten().map(|run| run.cpu).sum();
+        self.cpu += cpu;
+        self.cpu_for_experiments = self.cpu_for_experiments.saturating_sub(cpu);
         runs.into_iter().map(|run| Ok(run?.failure)).collect()
     }
 

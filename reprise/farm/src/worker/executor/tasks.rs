@@ -11,9 +11,13 @@ use reprise_driver::explain::{BuildReplayer, Case, Options, explain};
 use reprise_driver::runner::{Build, Input, Run, RunError, Runner};
 use reprise_driver::triage::{BuildOracle, TriageError, analyse};
 use reprise_plan::{Plan, Seed};
+use std::time::Duration;
 
 /// A page with too many events for a farm is drawn again with fewer.
 const PAGE_BYTES_MAX: usize = 5 << 20;
+/// A run that prints or allocates without end has few events, but takes seconds. Hunts may be waiting for
+/// the core, and nobody is for the page.
+const EXPERIMENTS_MAX: Duration = Duration::from_secs(2);
 
 pub fn perform(
     assignment: &Assignment,
@@ -150,6 +154,7 @@ fn draw(
         replay: &format!("reprise replay {} --farm URL", finding.id),
     };
     let (mut options, mut replayer) = (Options::default(), BuildReplayer::new(runner));
+    replayer.cpu_for_experiments = EXPERIMENTS_MAX;
     loop {
         let page = explain(&case, &options, &mut replayer)?.html();
         report.charge(std::mem::take(&mut replayer.cpu));
