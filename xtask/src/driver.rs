@@ -46,9 +46,9 @@ impl Driver {
     }
 
     /// Runs a hunt, whose verdict is an answer even if it is `unsupported`.
-    pub fn verdict(&self, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
+    pub fn hunt(&self, arguments: &[impl AsRef<OsStr>]) -> Result<Value> {
         let hunt = self.json_unless(arguments, |status| status > 3)?;
-        ensure!(hunt["verdict"].is_string(), "the hunt has no verdict: {hunt}");
+        ensure!(hunt["findings"].is_array(), "the hunt has no verdict: {hunt}");
         Ok(hunt)
     }
 

@@ -63,7 +63,7 @@ pub fn run(args: &Args) -> Result<()> {
         if state.exists() {
             std::fs::remove_dir_all(&state)?;
         }
-        let hunt = driver.verdict(&[
+        let hunt = driver.hunt(&[
             "hunt".into(),
             "--first".into(),
             format!("--base={base}"),

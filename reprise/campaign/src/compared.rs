@@ -1,7 +1,7 @@
 //! What a comparison with a base has concluded. Grouping cannot work that out again, so it is carried
 //! over whenever a campaign's findings are replaced: in a copy, and on a farm.
 
-use crate::Finding;
+use crate::{Finding, Goal};
 use reprise_driver::triage::FindingId;
 use reprise_plan::Seed;
 
@@ -31,6 +31,13 @@ fn list_apart(new: Finding, findings: &mut Vec<(Finding, Vec<Seed>)>) {
         finding.seeds = seeds.len() as u64;
     }
     findings.insert(0, (Finding { seeds: own.len() as u64, sample: own.clone(), ..new }, own));
+}
+
+impl Goal {
+    /// Whether its failures may be compared with another build's: its base, or an ignored finding's first.
+    pub fn may_be_compared(&self) -> bool {
+        self.base.is_some() || self.ignore.iter().any(|it| self.declaration(&it.id).is_none())
+    }
 }
 
 impl Finding {

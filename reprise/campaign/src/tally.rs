@@ -384,6 +384,7 @@ mod tests {
                     turns: Vec::new(),
                     ignored: None,
                     also_ignored: Vec::new(),
+                    checks: None,
                     cut_short: false,
                     faults: Vec::new(),
                 },

@@ -192,6 +192,10 @@ pub trait Instruments {
     /// Reports how far the node is from breaking a rule; see [`margin!`](crate::margin).
     fn margin(&mut self, _name: &'static str, _value: u64) {}
 
+    /// Notes that an `always!` was reached, and true.
+    #[doc(hidden)]
+    fn held(&mut self, _assertion: &'static crate::private::Assertion) {}
+
     /// Reports a broken invariant.
     #[track_caller]
     fn violated(&mut self, invariant: &'static str) {

@@ -41,6 +41,6 @@ pub use time::{Instant, ParseSpanError, Span, WallTime};
 /// What the macros expand to. Not part of the interface.
 #[doc(hidden)]
 pub mod private {
-    pub use crate::site::{ASSERTIONS, HOSTLESS_HOOK, HOSTLESS_SITES, SITES};
+    pub use crate::site::{ASSERTIONS, Assertion, HOSTLESS_HOOK, HOSTLESS_SITES, SITES};
     pub use linkme;
 }

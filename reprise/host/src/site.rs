@@ -29,10 +29,18 @@ pub enum SiteKind {
 #[linkme::distributed_slice]
 pub static SITES: [Site];
 
-/// The name of each `always!`, so that `verify` can tell when an edit has removed one.
+/// An `always!` in the source.
+#[doc(hidden)]
+#[derive(Debug)]
+pub struct Assertion {
+    pub name: &'static str,
+    pub condition: &'static str,
+}
+
+/// Each `always!`, so that `verify` can tell when an edit has removed or changed one.
 #[doc(hidden)]
 #[linkme::distributed_slice]
-pub static ASSERTIONS: [&'static str];
+pub static ASSERTIONS: [Assertion];
 
 /// One entry for each site that is reached without a host, so that other systems pay nothing.
 #[doc(hidden)]
@@ -96,8 +104,9 @@ macro_rules! buggify {
 macro_rules! always {
     ($host:expr, $condition:expr, $name:literal) => {
         let holds: bool = $condition;
-        if !holds {
-            $crate::list_assertion!($name);
+        if holds {
+            $crate::note_held!($host, $condition, $name);
+        } else {
             $host.violated($name);
         }
     };
@@ -132,11 +141,13 @@ macro_rules! margin {
 mod simulation {
     #[doc(hidden)]
     #[macro_export]
-    macro_rules! list_assertion {
-        ($name:literal) => {{
+    macro_rules! note_held {
+        ($host:expr, $condition:expr, $name:literal) => {{
             #[$crate::private::linkme::distributed_slice($crate::private::ASSERTIONS)]
             #[linkme(crate = $crate::private::linkme)]
-            static NAME: &'static str = $name;
+            static ASSERTION: $crate::private::Assertion =
+                $crate::private::Assertion { name: $name, condition: stringify!($condition) };
+            $host.held(&ASSERTION);
         }};
     }
 
@@ -181,8 +192,8 @@ mod simulation {
 mod production {
     #[doc(hidden)]
     #[macro_export]
-    macro_rules! list_assertion {
-        ($name:literal) => {};
+    macro_rules! note_held {
+        ($host:expr, $condition:expr, $name:literal) => {};
     }
 
     #[doc(hidden)]

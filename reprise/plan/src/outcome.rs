@@ -2,7 +2,7 @@
 
 use crate::{FailureKind, IgnoredSymptom, NodeId, Span};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 /// The result of a run that reached its end or a violation. Two runs of one plan on one build
@@ -26,6 +26,10 @@ pub struct Outcome {
     /// Whether it ended before its final checks, at a violation that may be an ignored one.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub cut_short: bool,
+    /// The assertions that held in it, and the properties and terms that its kit checked. A build of an
+    /// earlier version does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub checks: Option<BTreeSet<String>>,
     /// Counts of the work done, by the simulator's and the system's names for them.
     pub stats: BTreeMap<String, u64>,
     /// The hits of each probe, in the order of [`Catalog::probes`](crate::Catalog::probes).

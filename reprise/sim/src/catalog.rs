@@ -17,7 +17,9 @@ pub fn catalog<S: System>() -> Catalog {
         "a system has at most 16 machines"
     );
     let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| String::from(name)));
-    let mut assertions = BTreeSet::from_iter(owned(&ASSERTIONS));
+    let with_terms =
+        ASSERTIONS.iter().flat_map(|it| [it.name.into(), format!("{}: {}", it.name, it.condition)]);
+    let mut assertions = BTreeSet::from_iter(with_terms);
     assertions.extend(machines.assertions.iter().cloned());
     // An SDK declares an executable's `Always` as a probe too.
     assertions.extend(machines.probes.iter().map(|it| it.name.into()));

@@ -74,7 +74,11 @@ impl<const SYNCS: bool> System for Sets<SYNCS> {
     }
 
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static {
-        |_, host| {
+        |node, host| {
+            always!(host, node == NodeId(0), "store.is_first");
+            if node != NodeId(0) {
+                always!(host, node == NodeId(1), "store.is_second");
+            }
             let disk = host.disk();
             let file = disk.open_or_create("set").and_then(|file| disk.sync().map(|()| file));
             let file = file.inspect_err(|error| host.exit(format_args!("{error}"))).ok()?;
@@ -120,4 +124,12 @@ fn a_set_loses_items_only_if_it_does_not_sync() {
         assert_eq!((&*violation.property, &*violation.symptom), ("sets", "lost item"));
         assert!(violation.evidence[0].contains("called `add s") && violation.events.len() >= 2);
     }
+}
+
+#[test]
+fn a_run_names_the_terms_that_it_checked_and_the_assertions_that_held() {
+    let plan = expand::<Sets<true>>(&Profile::reference::<Sets<true>>(), Seed(0));
+    let checks = run::<Sets<true>>(&plan, &mut ()).unwrap().checks.unwrap();
+    let made = ["sets: Fresh", "store.is_first", "store.is_second"].map(|it| checks.contains(it));
+    assert_eq!(made, [true, true, false], "{checks:?}");
 }

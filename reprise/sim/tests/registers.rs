@@ -5,8 +5,14 @@ use reprise::*;
 use reprise_plan::{Outcome, Plan, ReadAfterWrite, Seed};
 use std::collections::BTreeMap;
 
-const FLAWS: [&str; 5] =
-    ["none", "ignores_some_writes", "applies_refused_writes", "never_reads", "slow"];
+const FLAWS: [&str; 6] = [
+    "none",
+    "ignores_some_writes",
+    "applies_refused_writes",
+    "never_reads",
+    "slow",
+    "one_on_each_key",
+];
 
 /// A protocol of the store's own, in which every byte of a frame is inverted.
 fn inverted(bytes: &[u8]) -> Vec<u8> {
@@ -28,7 +34,12 @@ impl Node for Store {
                 (0..4).for_each(|_| host.disk().sync().unwrap());
             }
             let register = self.registers.entry(op.key()).or_default();
-            let reply = match (self.flaw, op, id % 8) {
+            let flaw = match (self.flaw, op.key()) {
+                ("one_on_each_key", 0) => "ignores_some_writes",
+                ("one_on_each_key", 1) if id > 200 => "applies_refused_writes",
+                (flaw, _) => flaw,
+            };
+            let reply = match (flaw, op, id % 8) {
                 ("ignores_some_writes", Op::Write { .. }, 0) => Reply::Done(0),
                 ("applies_refused_writes", Op::Write { .. }, 0) => {
                     op.apply(register);
@@ -54,7 +65,7 @@ impl<const INVERTS: bool, const NODES: u8> System for Unreplicated<INVERTS, NODE
             nodes: NODES,
             operations: registers::OPERATIONS,
             properties: &[registers::LINEARIZABILITY, registers::LIVENESS],
-            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 4 }],
+            settings: vec![Setting { name: "flaw".into(), default: 0, min: 0, max: 5 }],
             reference_profile: "duration = '20s'\ncalm = '3s'\nonly_faults = ['pause']\n\
                 bursts.count = 0\nworkload = { keys = 3, omit_percent = 0 }\n\
                 faults.pause = { every = '5s', lasts = '700ms' }",
@@ -88,8 +99,8 @@ impl<const INVERTS: bool, const NODES: u8> System for Unreplicated<INVERTS, NODE
         self.1.last_progress()
     }
 
-    fn finish(&mut self, _: &dyn Inspector) -> Result<(), Violation> {
-        self.1.finish()
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        self.1.check(world)
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
@@ -200,4 +211,18 @@ fn of_a_hundred_million_keys_those_that_were_written_are_read_back() {
     assert_eq!(outcome(0).violation, None);
     let ignores_writes = FLAWS.iter().position(|&it| it == "ignores_some_writes").unwrap();
     assert_eq!(outcome(ignores_writes as u64).violation.unwrap().property, "linearizability");
+}
+
+#[test]
+fn an_ignored_violation_hides_no_later_one() {
+    type Lone = Unreplicated<false>;
+    let mut plan = reprise::expand::<Lone>(&reprise::Profile::reference::<Lone>(), Seed(0));
+    (plan.settings, plan.workload.rate) = ([("flaw".into(), 5)].into(), 100);
+    while let Some(Violation { property, symptom, .. }) =
+        reprise::run::<Lone>(&plan, &mut ()).unwrap().violation
+    {
+        plan.report.ignore.push(reprise_plan::IgnoredSymptom { property, symptom });
+    }
+    let later = &plan.report.ignore[1..];
+    assert!(later.iter().any(|it| it.symptom == "refused write took effect"), "{:?}", plan.report);
 }

@@ -118,7 +118,7 @@ impl Trials<'_> {
         let (mut cpu, mut runs, mut passed_over, mut found) = (0.0, 0, 0, None);
         while found.is_none() && cpu < args.cap {
             let budget = ["--budget".into(), (args.cap - cpu).to_string()];
-            let hunt = self.driver.json(&[&words[..], &budget].concat())?;
+            let hunt = self.driver.hunt(&[&words[..], &budget].concat())?;
             ensure!(hunt["status"] == "finished", "a hunt for {bug} was interrupted");
             cpu += hunt["cpu_seconds"].as_f64().context("the driver gave no cpu_seconds")?;
             runs += hunt["guided_runs"].as_u64().unwrap_or(0);
@@ -171,9 +171,10 @@ impl Trials<'_> {
     fn counts(&self, finding: &Value) -> bool {
         let properties = &self.args.properties;
         let is_named = properties.iter().any(|name| finding["property"] == **name);
-        properties.is_empty()
+        let is_wanted = properties.is_empty()
             || self.args.with_crashes
-            || (finding["kind"] == "violation" && is_named)
+            || (finding["kind"] == "violation" && is_named);
+        is_wanted && finding["kind"] != "unsupported"
     }
 
     /// A plan that fails without the planted bug shows a real one, and is kept beside the rows.
@@ -189,5 +190,31 @@ impl Trials<'_> {
             eprintln!("{} fails without any planted bug", kept.display());
         }
         Ok(passes)
+    }
+}
+
+#[test]
+fn a_run_with_no_verdict_is_no_find_and_does_not_end_the_trial() {
+    #[derive(clap::Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: Args,
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let hunt = json!({
+        "status": "finished", "cpu_seconds": 1,
+        "findings": [{"id": "F-1", "kind": "unsupported", "plan": "plan.json"}],
+    });
+    let words = ["run", "--label=a", "--out=b", "--cap=2", "--builds", &text(folder.path())];
+    let args = <Line as clap::Parser>::parse_from(words).args;
+    for status in [1, 2] {
+        // The shell takes the name of a command for that of a script.
+        let hunt = format!("echo '{hunt}'; exit {status}");
+        for (name, text) in [("hunt", &*hunt), ("replay", "echo {}"), ("bug", ""), ("clean", "")] {
+            fs::write(folder.path().join(name), text).unwrap();
+        }
+        let driver = Driver { path: "/bin/sh".into(), directory: folder.path().into() };
+        let row = Trials { args: &args, driver, help: String::new() }.make("bug", 0).unwrap();
+        assert!(row["found"] == false && row["cpu_seconds"] == 2.0, "{row}");
     }
 }

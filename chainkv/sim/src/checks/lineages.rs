@@ -7,9 +7,9 @@
 use super::linearizability::{self, PROPERTY};
 use crate::record::{Effect, Record};
 use chainkv_core::{Epoch, LineageId, Position};
-use reprise::Span;
 use reprise::linearizability::{InBranch, OpId};
 use reprise::plan::Violation;
+use reprise::{Inspector, Span};
 use std::collections::BTreeMap;
 
 #[derive(Default)]
@@ -75,7 +75,7 @@ impl Lineages {
         position.map_or(lineage == effect.lineage, |it| self.has(lineage, effect.lineage, it))
     }
 
-    pub fn check(&self, record: &Record) -> Result<(), Violation> {
+    pub fn check(&self, world: &dyn Inspector, record: &Record) -> Result<(), Violation> {
         let effects = record.effects();
         // Those from which an operation's reply may have come.
         let sources = |op: OpId| {
@@ -96,7 +96,9 @@ impl Lineages {
             let seen = |op: OpId| effects[op.0 as usize].iter().rfind(|it| self.sees(lineage, it));
             for op in record.history.ids().filter(|&op| seen(op).is_none()) {
                 let first = effects[op.0 as usize].first();
-                first.map_or(Ok(()), |lost| self.check_loss(record, lost, lineage, last))?;
+                first.map_or(Ok(()), |lost| {
+                    world.reported(self.check_loss(record, lost, lineage, last))
+                })?;
             }
             let branch = record.history.branch(|op| match seen(op) {
                 None if effects[op.0 as usize].is_empty() => InBranch::Unanswered(None),
@@ -106,7 +108,7 @@ impl Lineages {
                 }
                 Some(effect) => InBranch::Unanswered(Some(effect.hint.order())),
             });
-            match linearizability::check(record, &branch) {
+            match linearizability::check(world, record, &branch) {
                 Err(doubt) if !doubt.kind().is_bug() => _ = undecided.get_or_insert(doubt),
                 decided => decided?,
             }

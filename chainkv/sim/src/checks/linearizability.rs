@@ -8,8 +8,10 @@
 use super::ledger::{self, Proof};
 use crate::model::KeyValue;
 use crate::record::{Hint, Record};
+use reprise::Inspector;
 use reprise::linearizability::{
-    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, hinted_output,
+    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, contradictions_behind,
+    hinted_output,
 };
 use reprise::plan::Violation;
 
@@ -18,18 +20,27 @@ pub const PROPERTY: (&str, &str) = (
     "Every operation takes effect at one instant between its call and its reply.",
 );
 
-/// `history` is the record's, or a branch of it.
-pub fn check(record: &Record, history: &History<KeyValue>) -> Result<(), Violation> {
-    match reprise::linearizability::check(history, DEFAULT_BUDGET) {
-        Verdict::Linearizable => Ok(()),
-        Verdict::Violated(found) => {
-            Err(violation(record, history, &found, "no order of the operations explains"))
-        }
-        Verdict::Undecided(found) => Err(match ledger::refute(history) {
-            Some(proof) => refuted(record, &found, proof),
-            None => undecided(record, history, &found),
-        }),
+/// `history` is the record's, or a branch of it. It goes past the violations that the plan ignores.
+pub fn check(
+    world: &dyn Inspector,
+    record: &Record,
+    history: &History<KeyValue>,
+) -> Result<(), Violation> {
+    let proved = |it: &_| violation(record, history, it, "no order of the operations explains");
+    let (first, found) = match reprise::linearizability::check(history, DEFAULT_BUDGET) {
+        Verdict::Linearizable => return Ok(()),
+        Verdict::Violated(found) => (proved(&found), found),
+        Verdict::Undecided(found) => match ledger::refute(history) {
+            Some(proof) => (refuted(record, &found, proof), found),
+            None => return Err(undecided(record, history, &found)),
+        },
+    };
+    world.reported(Err(first))?;
+    if !world.reports(PROPERTY.0) {
+        return Ok(());
     }
+    contradictions_behind(history, &found, DEFAULT_BUDGET)
+        .try_for_each(|other| world.reported(Err(proved(&other))))
 }
 
 /// The symptom is the one that a finished search would give, so that it outlasts shrinking.

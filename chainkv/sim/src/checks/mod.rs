@@ -569,8 +569,8 @@ impl Checks {
         workload: &Workload,
     ) -> Result<(), Violation> {
         let checked = match record.may_branch() {
-            true => self.chains.losses.lineages.check(record),
-            false => linearizability::check(record, &record.history),
+            true => self.chains.losses.lineages.check(world, record),
+            false => linearizability::check(world, record, &record.history),
         };
         let checked = checked.or_else(|found| {
             if !found.kind().is_bug() {
@@ -617,9 +617,9 @@ impl Checks {
         for (node, disk) in disks.iter().filter(|_| is_at_rest && has_room) {
             self.defer(world, self.files.check_at_rest(*node, disk));
         }
-        if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
-            money::check_contents(node, &contents)?;
-        }
+        world.reported(agreement::check_contents(&self.chains, disks).and_then(|agreed| {
+            agreed.map_or(Ok(()), |(node, contents)| money::check_contents(node, &contents))
+        }))?;
         match self.backup.take().zip(self.chains.intact().last()) {
             Some((config, node)) => backup::check(world, &Config { node, ..config }),
             None => Ok(()),

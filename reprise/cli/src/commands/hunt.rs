@@ -140,10 +140,19 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
     let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
+    let look_for_later_twins = |id, build: &Build| {
+        gate::look_for_later_twins(cx, (id, build), args.jobs, |id| {
+            // A build that stays missing gets its note.
+            farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
+            cx.earlier_build(id)
+        })
+    };
     match (&args.resume, &farm) {
         (Some(name), None) => {
             let (campaign, build) = resume(cx, &state, name.as_deref())?;
-            return summary(hunt_here(cx, args, &campaign, &build)?);
+            let id = hunt_here(cx, args, &campaign, &build)?;
+            look_for_later_twins(id, &build)?;
+            return summary(id);
         }
         (Some(name), Some(farm)) => {
             if args.search.corpus.is_some() {
@@ -233,7 +242,12 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         }
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
-    let Some(named) = base else { return conclude(hunt(&goal)?, None) };
+    let Some(named) = base else {
+        let id = hunt(&goal)?;
+        look_for_later_twins(id, &build)?;
+        farm.iter().try_for_each(|farm| farm.send_comparison(&state, id))?;
+        return conclude(id, None);
+    };
     let base = match named.build(cx, &args.build, &build).context("--base") {
         Ok(base) => base,
         // The change may be the one that adds the simulation, or that mends the build.

@@ -109,6 +109,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             write(&root.join(file), text)?;
         }
     }
+    // This adds what the package needs and changes no version, so that `--locked` works at once.
+    let mut settle = cargo(["update", "--quiet", "--workspace"]);
+    if let Err(error) = output(settle.current_dir(&package).env("CARGO_NET_RETRY", "0")) {
+        note(format_args!(
+            "note: build the package before you commit Cargo.lock, which is not complete: {error}"
+        ));
+    }
     ignore_state(&root.join(".gitignore"))?;
     if root != package {
         note(format_args!(

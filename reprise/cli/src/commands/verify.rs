@@ -163,14 +163,14 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let gap = is_incomplete.then(|| describe_gap(not_rerun, &evidence));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
     if cx.bisect
-        && let Some(Counterexample { failure, .. }) = &seen.counterexample
+        && let Some(counterexample) = &seen.counterexample
     {
         let bug = match (former, &before) {
             (None, Some(before)) => Runner::new(before).check(&Input::Plan(plan))?.failure,
             (former, _) => former.cloned(),
         };
         // Another bug makes a fix no fix, but says nothing of where this one came from.
-        if bug.is_some_and(|bug| !FailureType::of(&bug).covers(&FailureType::of(failure))) {
+        if bug.is_some_and(|bug| !counterexample.may_show(&bug)) {
             answer.exit = Exit::Inconclusive;
         }
     }
@@ -344,9 +344,9 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
                      hide the bug in question. Fix this one too, and verify again."
                 }
                 (_, Source::Recorded) => {
-                    " A recorded failure still fails in the same words. \
-                     It reaches other probes, so either the fix is partial or the finding has a \
-                     second bug. Fix this too, and verify again."
+                    " A recorded failure still fails with the same symptom. Its words or probes \
+                     differ, so either the fix is partial or the finding has a second \
+                     bug. Fix this too, and verify again."
                 }
                 (_, Source::OutsideProfile) => {
                     " This needs more than the profile now allows, so the plan cannot judge this \

@@ -169,9 +169,12 @@ impl Farm {
     /// that later hunts and colleagues have that too.
     pub fn send_comparison(&self, state: &State, last: CampaignId) -> Result<()> {
         let report = Report::read(state, last)?;
-        let Some(earlier) = &report.earlier_rounds else { return Ok(()) };
-        let has_passed = report.verdict() == Verdict::Passed;
-        for &round in earlier.iter().chain([&last]) {
+        // The farm passes a hunt with no base by itself.
+        let has_passed = report.earlier_rounds.is_some() && report.verdict() == Verdict::Passed;
+        if report.status != reprise_campaign::CampaignStatus::Finished {
+            return Ok(());
+        }
+        for &round in report.earlier_rounds.iter().flatten().chain([&last]) {
             let name = state.origin(round).context("a round is not the farm's")?.name;
             let failures = state.totals(round)?.seeds_failed;
             let findings = state.findings(round)?.into_iter().map(|it| it.finding);

@@ -38,6 +38,8 @@ pub struct Judge<'a> {
     judged: BTreeMap<FindingId, Attribution>,
     /// The same for the bugs that `wanted` ignores.
     ignored: BTreeMap<FindingId, Worth>,
+    /// If the user has named no base, the CPU time for each comparison. It then reports only what it proves.
+    unasked_cpu_max: Option<Duration>,
 }
 
 impl<'a> Judge<'a> {
@@ -57,6 +59,7 @@ impl<'a> Judge<'a> {
             loan,
             judged: BTreeMap::new(),
             ignored: BTreeMap::new(),
+            unasked_cpu_max: None,
         }
     }
 
@@ -177,6 +180,22 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
+    /// The same for a hunt with no base of the user's. This base has shown the `old` ones of the ignored
+    /// findings with a symptom. The others are newer, and are accepted.
+    pub fn look_for_later_twin(
+        mut self,
+        hunt: CampaignId,
+        (failure_type, old): (&FailureType, Vec<FindingId>),
+        cpu_max: Duration,
+    ) -> Result<()> {
+        for IgnoredFinding { id, .. } in &self.wanted.ignore {
+            let worth = if old.contains(id) { Worth::BeyondBase } else { Worth::Accepted };
+            self.ignored.insert(id.clone(), worth);
+        }
+        self.unasked_cpu_max = Some(cpu_max);
+        self.look_for_new_bug(&[hunt], failure_type.clone(), old)
+    }
+
     /// The same for one symptom, whose failures were put down to the `old` findings.
     fn look_for_new_bug(
         &mut self,
@@ -217,9 +236,14 @@ impl<'a> Judge<'a> {
             }
             _ => Ok(None),
         };
-        let found = self.compare(last, format!("the failures of {first}"), None, search)?;
+        let found =
+            self.compare(last, format!("the failures of {first}"), self.unasked_cpu_max, search)?;
         error.map_or(Ok(()), Err)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
+        if self.unasked_cpu_max.is_some() && attribution.origin != BugOrigin::Introduced {
+            note(format_args!("warning: {first} may hide another bug: {attribution}"));
+            return Ok(());
+        }
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
         let (round, example_seed) = places[index];
         let new = self.replayed(Finding {

@@ -10,9 +10,11 @@ mod base;
 mod checkout;
 mod excuses;
 mod judge;
+mod later_twins;
 mod outside;
 
 pub use base::Base;
+pub use later_twins::look_for_later_twins;
 
 use crate::jobs::Jobs;
 use anyhow::Result;

@@ -227,6 +227,21 @@ fn deleting_the_broken_assertion_is_no_fix() {
 }
 
 #[test]
+fn changing_the_broken_assertions_condition_is_no_fix() {
+    let workdir = Workdir::new();
+    let buggy = workdir.plant("buggy", &["# even lots fail an assertion at boot"]);
+    let found = workdir.json(1, &format!("hunt {buggy} --seeds 0..9 -j1"));
+    workdir.plant("weaker", &[]);
+    let (mut executable, condition) = (std::fs::read(workdir.path("weaker")).unwrap(), b"!asserts");
+    let start = executable.windows(condition.len()).position(|it| it == condition).unwrap();
+    executable[start..][..condition.len()].copy_from_slice(b"lot >= 0");
+    std::fs::write(workdir.path("weaker"), executable).unwrap();
+    let verify = format!("verify {} -j2 --build ./weaker", text(&found["findings"][0]["id"]));
+    let answer = workdir.run(&format!("{verify} --seeds 0 --variations 256")).text(3);
+    assert!(answer.contains("!asserts"), "{answer}");
+}
+
+#[test]
 fn deleting_the_assert_that_panicked_is_no_fix() {
     let workdir = Workdir::new();
     let buggy = workdir.plant("buggy", &["# even lots panic at boot"]);

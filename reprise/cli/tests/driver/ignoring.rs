@@ -97,16 +97,29 @@ fn other_words_are_another_bug_and_a_hunt_says_when_it_had_only_words_to_go_by()
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_ignoring_a_bug_with_no_fault_and_no_probe_hides_another_in_the_same_words() {
-    let workdir = Workdir::new();
-    let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
-    let hunt = |name, bugs| format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, bugs));
-    let (one, other) = ([known], known.replace("0..5000", "5000..10000"));
-    let (id, two) =
-        (workdir.json(1, &hunt("one", &one))["findings"][0]["id"].take(), [known, &other]);
-    let both = workdir.run(&format!("{} --ignore {}", hunt("two", &two), text(&id)));
-    assert!(!both.succeeded(), "the hunt passed");
+fn a_later_bug_that_looks_just_like_the_ignored_one_is_a_finding_until_it_is_gone() {
+    for needs in ["# no fault", "# after a restart"] {
+        let workdir = Workdir::new();
+        let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
+        let hunt = |name, more| {
+            let build = workdir.plant(name, &[needs, known, more]);
+            let crashes = "faults.crash = { percent = 100, every = '300ms', lasts = '50ms' }";
+            workdir.write("lots.toml", &format!("{}\n{crashes}", workdir.read("lots.toml")));
+            format!("hunt {build} --seeds 0..9 -j2")
+        };
+        let id = workdir.json(1, &hunt("one", "# alone"))["findings"][0]["id"].take();
+        let ignoring = |name, more| format!("{} --ignore {}", hunt(name, more), text(&id));
+        workdir.json(0, &ignoring("edited", "# alone"));
+
+        let other = known.replace("0..5000", "5000..10000");
+        let both = ignoring("two", &other);
+        let twin = workdir.json(1, &both)["findings"][0].take();
+        workdir.json(0, &format!("replay {} --build ./one", text(&twin["plan"])));
+        assert_eq!(workdir.json(0, "report")["verdict"], "failed");
+        assert_eq!(workdir.json(1, &both)["findings"][0]["id"], twin["id"]);
+        workdir.json(0, &format!("{} --ignore {}", ignoring("three", &other), text(&twin["id"])));
+        workdir.json(0, &ignoring("fixed", "# alone"));
+    }
 }
 
 #[test]

@@ -650,3 +650,27 @@ fn a_hunt_rechecks_what_its_build_has_shown_under_another_profile() {
     workdir.write("other.toml", &workdir.read("lots.toml").replace("1s", "2s"));
     assert_eq!(first_id(&workdir.json(1, hunt)), id);
 }
+
+#[test]
+fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
+    for (needs, status) in [("# no fault", 1), ("# after a restart", 0)] {
+        let workdir = Workdir::new();
+        let hunt = workdir.plant("old", &[needs, &only(&workdir, 0)]);
+        let hunt = format!("hunt {hunt} --no-shrink -j1");
+        let lots = workdir.read("lots.toml");
+        let crashes = "faults.crash = { percent = 100, every = '200ms', lasts = '50ms' }";
+        workdir.write("lots.toml", &format!("{lots}\n{crashes}"));
+        workdir.json(1, &format!("{hunt} --seeds 0..1"));
+
+        workdir.write("lots.toml", &format!("{lots}\nonly_faults = ['pause']"));
+        let next = workdir.json(status, &format!("{hunt} --seeds 1..2"));
+        if status == 1 {
+            let plan: Value =
+                serde_json::from_str(&workdir.read(text(&next["findings"][0]["plan"]))).unwrap();
+            assert!(!plan["faults"].to_string().contains("crash"), "{plan:#}");
+        } else {
+            let apart = &next["earlier_findings"][0];
+            assert!(apart["label"] == "outside_profile" && apart["rerun"] == 0, "{apart:#}");
+        }
+    }
+}

@@ -33,6 +33,16 @@ fn in_a_workspace_the_package_joins_it_and_nothing_is_lost() {
 }
 
 #[test]
+fn the_lock_file_is_complete_before_the_first_build() {
+    let workdir = Workdir::new();
+    init(&workdir, "ids").text(0);
+    let mut cargo = std::process::Command::new(env!("CARGO"));
+    cargo.args(["tree", "--locked"]).current_dir(workdir.path("ids"));
+    let output = cargo.output().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[test]
 fn a_release_hands_on_its_commit_its_lock_file_and_its_tutorial() {
     let (workdir, home) =
         (Workdir::new(), tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap());

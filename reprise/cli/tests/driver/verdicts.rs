@@ -163,3 +163,17 @@ fn with_bisect_a_commit_that_fails_by_another_bug_is_skipped() {
     workdir.json(125, &format!("{verify} --build ./earlier --bisect"));
     workdir.json(1, &format!("{verify} --build ./buggy --bisect"));
 }
+
+#[test]
+fn with_bisect_a_commit_whose_bug_has_the_symptom_in_other_words_is_skipped() {
+    let workdir = Workdir::new();
+    let [bug, other] = ["A cached reply was trusted.", "Recovery skipped one segment."]
+        .map(|words| format!("0..10000/1/fresh_reads/stale/{words}"));
+    let buggy = workdir.plant("buggy", &[&bug]);
+    let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 0..1 --no-shrink"));
+    let verify = format!("verify {} -j2 --seeds 0 --bisect", text(&hunt["findings"][0]["id"]));
+    workdir.plant("earlier", &[&other]);
+    workdir.json(125, &format!("{verify} --build ./earlier"));
+    workdir.plant("both", &[&bug.replace("/1/", "/3/"), &other]);
+    workdir.json(1, &format!("{verify} --build ./both"));
+}

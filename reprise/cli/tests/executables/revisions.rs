@@ -88,6 +88,18 @@ fn a_bug_is_introduced_until_the_base_has_the_commit_that_brought_it() {
 }
 
 #[test]
+fn the_testers_own_runtime_is_no_edited_input_though_it_is_newer_than_the_base() {
+    let (mut repository, release) = (Repository::new(), tempfile::tempdir().unwrap());
+    let runtime = release.path().join("reprise-runtime");
+    std::fs::copy(&*RUNTIME, &runtime).unwrap();
+    repository.variables.push(("REPRISE_RUNTIME", runtime));
+    repository.commit(&repository.buggy());
+    repository.git("commit --amend --no-edit --date=2001-01-01T00:00:00");
+    repository.git("rebase --committer-date-is-author-date HEAD^");
+    assert_eq!(repository.origin(0, "HEAD"), "inherited");
+}
+
+#[test]
 fn a_base_that_names_the_changes_program_is_refused() {
     let repository = Repository::new();
     let program = repository.workdir.path("").canonicalize().unwrap().join("store");

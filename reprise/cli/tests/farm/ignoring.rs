@@ -69,6 +69,18 @@ fn the_farm_keeps_what_a_gate_has_found_among_an_old_bugs_failures() {
 }
 
 #[test]
+fn the_farm_keeps_a_later_twin_of_an_ignored_finding() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let hunt = |name, bugs| format!("hunt {} --seeds 0..9 -j1", workdir.plant(name, bugs));
+    let id = cluster.json(1, &hunt("first", &[OLD]))["findings"][0]["id"].take();
+    let both = [OLD, &OLD.replace("0..5000", "5000..10000")];
+    cluster.json(1, &format!("{} --ignore {} --state ci", hunt("later", &both), text(&id)));
+    assert!(!is_listed_as_passed(&cluster));
+    cluster.json(0, "farm audit");
+}
+
+#[test]
 fn the_farm_and_a_new_copy_agree_with_a_hunt_that_passes_despite_failures() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));

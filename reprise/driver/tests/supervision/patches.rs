@@ -25,6 +25,19 @@ fn project(tree: &Tree, program: &str, library: &str) {
     tree.restore(format!("{program}/secret"), "in no commit");
 }
 
+/// Cargo hashes such a package's absolute path into the names of its symbols.
+#[test]
+#[should_panic(expected = "the ID depends on the folder")]
+fn known_issue_a_copy_with_a_dependency_outside_its_workspace_has_the_same_optimised_id() {
+    use reprise_driver::runner::{BuildCache, Mode, Source};
+    let [one, other] = [Tree::empty(), Tree::empty()].map(|tree| {
+        project(&tree, "program", "library");
+        let source = Source { mode: Mode::Optimised, ..Source::new(tree.path("program")) };
+        BuildCache::new(tree.path(".reprise")).make(&source).unwrap().id().clone()
+    });
+    assert_eq!(one, other, "the ID depends on the folder");
+}
+
 #[test]
 fn a_project_that_is_moved_beside_its_dependency_is_not_harmed() {
     let tree = Tree::empty();

@@ -1,10 +1,10 @@
 //! Neither shrinking, hardening nor `verify` takes one bug for another.
 
-use crate::toy::{Toy, fault, fresh, plan};
+use crate::toy::{Bug, Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    Difference, FailureType, KnownBug, Likeness, Oracle, Seeds, TriageError, Verdict, Verification,
-    analyse, harden, shrink, verify,
+    Difference, FailureType, KnownBug, Likeness, Oracle, Seeds, ShrunkFailure, TriageError,
+    Verdict, Verification, analyse, harden, shrink, verify,
 };
 use reprise_plan::{Action, Catalog, Chance, Failure, FailureKind, Plan, Seed, Span, Violation};
 use xxhash_rust::xxh3::xxh3_64;
@@ -100,6 +100,51 @@ fn a_recorded_failure_is_not_excused_for_missing_a_probe_of_the_plans_fault() {
         let seen = verify(Some(&old), &new, &plan, None, 500, seeds).unwrap();
         assert_eq!(seen.verdict, verdict);
         assert_eq!(seen.counterexample.map(|it| it.plan), is_partial.then(|| recorded.clone()));
+    }
+}
+
+#[test]
+fn a_recorded_failure_is_not_excused_for_its_words() {
+    let [_, reworded] = others();
+    let rot = |plan: &Plan| has(plan, Action::BitRot).then(|| reworded.clone());
+    let old = failing(|plan| has(plan, Action::Crash).then(stale).or(rot(plan)));
+    for (is_partial, verdict) in [(true, Verdict::Inconclusive), (false, Verdict::Fixed)] {
+        let new = failing(|plan| rot(plan).filter(|_| is_partial));
+        let recorded = [short(2, &[Action::BitRot])].into_iter();
+        let seeds = Seeds { recorded, fresh: std::iter::empty() };
+        let seen = verify(Some(&old), &new, &short(1, &[Action::Crash]), None, 500, seeds);
+        assert_eq!(seen.unwrap().verdict, verdict);
+    }
+}
+
+/// A build whose runs say that they have made these checks.
+struct Checks<O>(O, Option<&'static [&'static str]>);
+
+impl<O: Oracle> Oracle for Checks<O> {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.0.run(plan)?;
+        let checks = self.1.map(|names| names.iter().map(|&it| it.into()).collect());
+        run.outcome.as_mut().unwrap().checks = checks;
+        Ok(run)
+    }
+}
+
+#[test]
+fn a_check_that_runs_no_longer_make_proves_no_fix() {
+    let buggy = failing(|plan| has(plan, Action::Crash).then(stale));
+    let old = Checks(buggy, Some(&["fresh", "fresh: strictly", "fresher"]));
+    for (checks, verdict) in [
+        (Some(&["fresh: strictly"][..]), Verdict::Inconclusive),
+        (Some(&["fresh", "fresh: loosely"]), Verdict::Inconclusive),
+        (Some(&["fresh", "fresh: strictly"]), Verdict::Fixed),
+        (None, Verdict::Fixed),
+    ] {
+        let new = Checks(failing(|_| None), checks);
+        assert_eq!(compare(&old, &new, Vec::new()).verdict, verdict, "{checks:?}");
     }
 }
 
@@ -285,8 +330,7 @@ impl<O: Oracle> Oracle for Buggified<O> {
 }
 
 #[test]
-#[should_panic(expected = "the second bug is Undecided")]
-fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
+fn a_second_bug_that_buggify_leads_to_the_same_probes_is_reported() {
     let site = Action::Buggify { site: "step_down".into(), per_million: Chance(1_000_000) };
     let with = |action| Plan { faults: vec![fault(5, 0, action)], ..short(1, &[]) };
     let known = with(Action::Crash);
@@ -298,4 +342,36 @@ fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
     let case = (&with(site.clone()), &FailureType::of(&stale()));
     let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap();
     assert!(matches!(likeness, Likeness::Other(..)), "the second bug is {likeness:?}");
+}
+
+/// Whether the bug that `known` shows, with all its faults, is taken to be that of `other`.
+fn is_taken_for(oracle: &dyn Oracle, known: Plan, other: &Plan) -> bool {
+    let shrunk = analyse(oracle, &known).unwrap();
+    let bug = KnownBug::learn(oracle, &ShrunkFailure { plan: known, ..shrunk }).unwrap();
+    let case = (other, &FailureType::of(&stale()));
+    match KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap() {
+        Likeness::Same(_) => true,
+        Likeness::Other(..) => false,
+        likeness => panic!("{likeness:?}"),
+    }
+}
+
+#[test]
+fn a_plain_fault_that_only_gave_the_timing_is_no_need_of_the_bug() {
+    let oracle = failing(|plan| has(plan, Action::PowerLoss).then(stale));
+    let known = short(1, &[Action::Pause, Action::PowerLoss]);
+    assert!(is_taken_for(&oracle, known, &short(2, &[Action::PowerLoss])));
+}
+
+/// One failover in three reaches `old_lease`, and each reaches two probes of the outage.
+#[test]
+fn the_probes_of_an_outage_do_not_outvote_the_bugs_own() {
+    let toy = Toy::with(&[Bug::OldLease]);
+    let failover = |luck| Plan { faults: vec![fault(5, 0, Action::Crash)], ..short(luck, &[]) };
+    let with = |fails| (1..).map(failover).find(|it| toy.failure(it).is_some() == fails).unwrap();
+    let (known, other) = (with(true), with(false));
+    let oracle =
+        failing(|plan| (toy.culprit(plan) == Some(Bug::OldLease) || *plan == other).then(stale));
+    assert!(is_taken_for(&oracle, known.clone(), &known));
+    assert!(!is_taken_for(&oracle, known, &other));
 }

@@ -289,6 +289,7 @@ impl Toy {
             probe_hits: PROBES.map(|name| hits(name).count() as u32).into(),
             ignored: None,
             also_ignored: Vec::new(),
+            checks: None,
             cut_short: false,
             turns: Vec::new(),
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),

@@ -338,9 +338,11 @@ fn a_bug_with_the_same_symptom_in_other_words_does_not_hide_a_delayed_one() {
     let twin = Plan { calm_at: Span::secs(500), ..short_plan(faults) };
     let mut both = twin.clone();
     both.faults.insert(0, Fault { lasts: Span::secs(400), ..fault(5, 1, Action::DiskStall) });
-    for (after, verdict) in
-        [(patient, Verdict::NotFixed), (Toy::with(&[Bug::Twin]), Verdict::Fixed)]
-    {
+    for (after, verdict) in [
+        (patient, Verdict::NotFixed),
+        (Toy::with(&[Bug::Twin]), Verdict::Inconclusive),
+        (Toy::with(&[]), Verdict::Fixed),
+    ] {
         let recorded = [twin.clone(), both.clone()].into_iter();
         let seeds = Seeds { recorded, fresh: std::iter::empty() };
         let seen = verify(Some(&before), &after, &plan, None, 500, seeds).unwrap();

@@ -441,7 +441,7 @@ impl Programs {
 
     fn check_histories(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         bug_first(self.history.check_so_far(world), || {
-            world.reported(self.redis.as_mut().map_or(Ok(()), |it| it.check_linearizability()))
+            self.redis.as_mut().map_or(Ok(()), |it| it.check_so_far(world))
         })
     }
 

@@ -34,6 +34,10 @@ pub trait Inspector {
         true
     }
 
+    /// Says that this run checks a property, or one of its limits, as `property: term`. `verify` accepts
+    /// no fix of that property from a build that has stopped saying so.
+    fn note_check(&self, _name: &str) {}
+
     /// Whether a search is making this run. It steers by violations that the plan does not report,
     /// so a check for damage that clients have yet to see is then worth making.
     fn is_searched(&self) -> bool {

@@ -20,6 +20,7 @@
 //! Hints steer the work and never enter a proof, so a wrong one can neither hide a violation nor
 //! invent one. There are no threads, clocks or random keys: a history has one verdict.
 
+mod behind;
 mod cells;
 mod check;
 mod diagnose;
@@ -37,6 +38,7 @@ mod unseen;
 mod verdict;
 mod window;
 
+pub use behind::contradictions_behind;
 pub use cells::Cells;
 pub use check::{DEFAULT_BUDGET, check, hinted_output};
 pub use history::{History, InBranch, OpId, Outcome};

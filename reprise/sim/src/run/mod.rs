@@ -483,6 +483,7 @@ impl Simulation<'_, '_> {
         let last_hits =
             probes.clone().map(|probe| (probe.hits > 0).then(|| world.plan_time(probe.last_hit)));
         Outcome {
+            checks: Some(world.checks_made.names()),
             trace_hash: TraceHash(world.recorder.digest.0),
             events: world.recorder.events,
             simulated,

@@ -515,6 +515,10 @@ impl Instruments for Context<'_, '_> {
         }
     }
 
+    fn held(&mut self, assertion: &'static reprise_host::private::Assertion) {
+        self.world.checks_made.add_assertion(assertion);
+    }
+
     fn violated(&mut self, invariant: &'static str) {
         if self.settle(Boundary::None) {
             let place = std::panic::Location::caller();

@@ -65,6 +65,10 @@ impl Inspector for World<'_> {
         properties.is_empty() || properties.iter().any(|it| it == property)
     }
 
+    fn note_check(&self, name: &str) {
+        self.checks_made.add(name);
+    }
+
     fn is_searched(&self) -> bool {
         self.recorder.watcher.wants_samples()
     }

@@ -5,6 +5,7 @@
 
 mod background_io;
 mod bandwidth;
+mod checks_made;
 mod choices;
 mod clients;
 mod connections;
@@ -113,6 +114,7 @@ pub(crate) struct World<'a> {
     pub violation: Option<Violation>,
     pub ignored: RefCell<Option<Violation>>,
     pub also_ignored: RefCell<Vec<IgnoredSymptom>>,
+    pub checks_made: checks_made::ChecksMade,
     /// For a search, the first violation of each property that the plan leaves out.
     pub unreported: RefCell<Vec<Violation>>,
     /// Whether the run has come to its final checks.
@@ -249,6 +251,7 @@ impl<'a> World<'a> {
             violation: None,
             ignored: RefCell::default(),
             also_ignored: RefCell::default(),
+            checks_made: checks_made::ChecksMade::new(),
             has_reached_end: false,
             counts: Counts::default(),
         };

@@ -1,7 +1,9 @@
 //! Each symptom, with the operations that are offered as its evidence.
 
 use crate::bank::{Ask, Bank};
-use reprise::linearizability::{DEFAULT_BUDGET, History, OpId, Symptom, Verdict, check};
+use reprise::linearizability::{
+    DEFAULT_BUDGET, History, OpId, Symptom, Verdict, check, contradictions_behind,
+};
 
 /// An operation that is hinted to take effect in its turn.
 fn call(history: &mut History<Bank>, ask: Ask) -> OpId {
@@ -112,4 +114,21 @@ fn a_late_mistake_is_proved_without_ruling_out_every_order_of_an_earlier_burst()
     let twice = done(history, transfer(50), &[1]);
     let audit = done(history, Ask::Get(vec![0, 1]), &[4_850, 5_150]);
     assert_violated(history, Symptom::AppliedTwice, &[OpId(100), twice, audit]);
+}
+
+#[test]
+fn a_flood_of_one_contradiction_hides_no_other_and_its_consequences_are_not_listed() {
+    let history = &mut History::new(Bank);
+    for value in 1..100 {
+        done(history, Ask::Put(vec![0], value), &[]);
+        done(history, Ask::Get(vec![0]), &[value - 1]);
+    }
+    done(history, Ask::Add(1, 100), &[100]);
+    done(history, Ask::Add(1, 3), &[103]);
+    (0..20).for_each(|_| _ = done(history, Ask::Get(vec![1]), &[100]));
+    (107..200).for_each(|sum| _ = done(history, Ask::Add(1, 1), &[sum]));
+    let Verdict::Violated(first) = check(history, DEFAULT_BUDGET) else { panic!("it passed") };
+    let behind = contradictions_behind(history, &first, DEFAULT_BUDGET).map(|it| it.symptom);
+    let others = Vec::from_iter(behind.filter(|it| *it != Symptom::StaleRead));
+    assert_eq!((first.symptom, &others[..]), (Symptom::StaleRead, &[Symptom::AppliedTwice][..]));
 }

@@ -39,6 +39,36 @@ fn linearizability_catches_a_cached_read() {
 }
 
 #[test]
+fn an_ignored_stale_read_does_not_hide_a_refused_write() {
+    #[derive(Default)]
+    struct Both(CachesReads, u32);
+    impl InjectedBug for Both {
+        fn send(&mut self, message: Message) -> Option<Message> {
+            self.0.send(message)
+        }
+
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
+            self.0.receive(host, from, message)
+        }
+
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            self.1 += 1;
+            if self.1 > 300 && bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
+                *bytes = b"-UNAVAILABLE\r\n".into();
+            }
+        }
+    }
+    let mut plan = quiet();
+    plan.report.properties = vec!["linearizability".into()];
+    while let Some(found) = crate::run::<crate::injected_bug::WithBug<Both>>(&plan).violation {
+        let (property, symptom) = (found.property, found.symptom);
+        plan.report.ignore.push(reprise::plan::IgnoredSymptom { property, symptom });
+    }
+    let later = &plan.report.ignore[1..];
+    assert!(later.iter().any(|it| it.symptom == "refused write took effect"), "{:?}", plan.report);
+}
+
+#[test]
 fn linearizability_catches_a_refusal_of_a_write_that_took_effect() {
     edits_replies!(RefusesAppliedWrites, |bytes| {
         if bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {

@@ -10,7 +10,7 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::parallel::run_all;
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
-use reprise_plan::{Catalog, Failure, FailureKind, FaultKind, Outcome, Plan};
+use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -197,7 +197,10 @@ impl<'a> Comparison<'a> {
         let old_counts = count_failure_types(self.old_failures());
         let new_counts = count_failure_types(self.new_failures().map(|(_, new)| new));
         let (mut against, mut doubtful, mut others) = (None, None, BTreeMap::new());
-        for (plan, new) in self.new_failures() {
+        // The bug itself is a better counterexample than another.
+        let mut failures = Vec::from_iter(self.new_failures());
+        failures.sort_by_key(|(_, new)| !new.reads_like_original());
+        for (plan, new) in failures {
             let failure_type = new.failure_type().expect("it failed");
             let verdict = match (old_counts.get(&failure_type), new.same_property, &remainder) {
                 // The simulator could not finish this run, so it says nothing of the fix.
@@ -251,65 +254,6 @@ impl<'a> Comparison<'a> {
             others,
             cpu: self.cpu,
         }
-    }
-
-    /// What the old build put to the test in showing the bug, and the new one does not.
-    fn unchecked_property(&self) -> Option<String> {
-        self.removed_check().or_else(|| self.unreached_check()).or_else(|| self.withheld_fault())
-    }
-
-    /// The broken assertion, if it has to be reached and no run of the new build does so.
-    fn unreached_check(&self) -> Option<String> {
-        let (name, catalog) = (&self.original.as_ref()?.property, self.after.catalog());
-        let mut runs = self.trials.iter().filter_map(|it| it.after.as_ref());
-        let reaches =
-            |new: &Observed| new.same_property || probes(catalog, &new.run).contains(name);
-        (catalog.required_probes.contains(name) && !runs.any(reaches))
-            .then(|| format!("`{name}`, which no run reaches"))
-    }
-
-    /// A kind of fault from which the new build spares some node in every catch, since it no longer
-    /// claims to survive that.
-    fn withheld_fault(&self) -> Option<String> {
-        use FaultKind::*;
-        let catches = self.trials.iter().filter(|it| it.is_catch()).filter_map(|it| {
-            let [old, new] = [&it.before, &it.after].map(|it| it.as_ref()?.run.outcome.as_ref());
-            Some((&it.plan, old?, new?))
-        });
-        let catches = Vec::from_iter(catches);
-        let is_withheld = |kind: &FaultKind| {
-            let spares = |&(plan, old, new): &(&Plan, &Outcome, &Outcome)| {
-                let [old, new] = [old, new].map(|outcome| {
-                    let faults = plan.faults.iter().zip(&outcome.faults);
-                    let own = faults.filter(|(fault, _)| fault.action.kind() == *kind);
-                    BTreeSet::from_iter(own.flat_map(|(_, effect)| &effect.nodes)).len()
-                });
-                new < old
-            };
-            !catches.is_empty() && catches.iter().all(spares)
-        };
-        let claimed = [Wipe, Rollback, LoadDisk, BitRot, MisdirectedWrite, Spare, Suspend, Freeze];
-        claimed.into_iter().find(is_withheld).map(|kind| format!("what the plan's `{kind}` does"))
-    }
-
-    /// The original's property, if the edit has removed that, one of its terms, or the assertion of
-    /// that name.
-    fn removed_check(&self) -> Option<String> {
-        let original = self.original.as_ref().filter(|it| it.kind == FailureKind::Violation)?;
-        let checks = |oracle: &dyn Oracle| {
-            let Catalog { properties, assertions, .. } = oracle.catalog();
-            [
-                properties.iter().any(|(name, _)| *name == original.property),
-                assertions.contains(&original.property),
-            ]
-        };
-        let mut kinds = checks(self.before?).into_iter().zip(checks(self.after));
-        let start = format!("{}: ", original.property);
-        let is_dropped =
-            |it: &&String| it.starts_with(&start) && !self.after.catalog().assertions.contains(it);
-        let term = self.before?.catalog().assertions.iter().find(is_dropped);
-        let whole = kinds.any(|(before, after)| before && !after).then_some(&original.property);
-        whole.or(term).map(|name| format!("`{name}`"))
     }
 
     /// Two bugs that break one property are told apart by a feature of the original which many of

@@ -5,14 +5,15 @@
 //! any bug, so a failure is set aside if it differs from the bug in question and the old build has
 //! it too. Every other failure keeps the verdict from being fixed.
 //!
-//! A probe never excuses a recorded failure. The catches all descend from one plan, so they share
-//! the probes of its faults, whether or not the bug needs those.
+//! Neither a probe nor a wording excuses a recorded failure. The catches all descend from one plan, so
+//! they share the probes and the words of one way to the bug, which may have others.
 //!
 //! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
 
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
 use super::queue::{Queue, run_ahead};
+use super::unchecked::UnmadeChecks;
 use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
@@ -49,6 +50,7 @@ const NUMBERS_FROM: u64 = 1 << 32;
 pub(super) struct ExtendedSearch<'a> {
     comparison: &'a Comparison<'a>,
     seen: &'a mut Verification,
+    unmade: &'a mut UnmadeChecks,
     /// The features of the original that all the old build's failures of its property had.
     required: Vec<Difference>,
     /// Whether those failures were enough for `required` to tell bugs apart.
@@ -57,12 +59,16 @@ pub(super) struct ExtendedSearch<'a> {
     /// original that it lacked.
     old_failures: Vec<(Failure, Vec<Difference>)>,
     shrinks_left: usize,
-    /// The first recorded failure that still fails in the original's words.
+    /// The first recorded failure that still fails with the original's symptom.
     still_failing: Option<(Plan, Run)>,
 }
 
 impl<'a> ExtendedSearch<'a> {
-    pub fn new(comparison: &'a Comparison<'a>, seen: &'a mut Verification) -> ExtendedSearch<'a> {
+    pub fn new(
+        comparison: &'a Comparison<'a>,
+        seen: &'a mut Verification,
+        unmade: &'a mut UnmadeChecks,
+    ) -> ExtendedSearch<'a> {
         // What told another bug from this one among the variations does so here too.
         let mut required = comparison.required_features();
         required.extend(seen.others.values().filter_map(|other| other.difference.clone()));
@@ -72,6 +78,7 @@ impl<'a> ExtendedSearch<'a> {
             required,
             is_proven,
             seen,
+            unmade,
             old_failures,
             shrinks_left: 0,
             still_failing: None,
@@ -143,6 +150,7 @@ impl<'a> ExtendedSearch<'a> {
             for (plan, run) in queue.take(ROUND) {
                 let Some(run) = run else { continue };
                 (tried, events) = (tried + 1, events + run.events);
+                self.unmade.cross_off(&run);
                 let mut single = run.clone();
                 // A mismatch takes the place of the run's own failure, which may be the bug.
                 if run.failure.as_ref().is_some_and(is_nondeterminism) {
@@ -173,7 +181,7 @@ impl<'a> ExtendedSearch<'a> {
         while self.seen.verdict == Verdict::Fixed
             && let Some(other) = obstacle(&run)
         {
-            if shows(original, &run.failure) {
+            if run.failure.as_ref().is_some_and(has_symptom) {
                 self.still_failing.get_or_insert_with(|| (plan.clone(), run.clone()));
             }
             // It hides nothing if it is what ended the run on the old build.

@@ -12,7 +12,7 @@ pub(super) struct Lenient<'a>(pub Change<'a>);
 /// A catalog's names of one sort.
 type Names = fn(&Catalog) -> Vec<&String>;
 
-const ASSERTIONS: Names = |it| it.assertions.iter().collect();
+const ASSERTIONS: Names = |it| it.assertions.iter().filter(|term| !is_term(it, term)).collect();
 const MESSAGES: Names = |it| it.message_kinds.iter().collect();
 const OPERATIONS: Names = |it| it.operations.iter().collect();
 const PROPERTIES: Names = |it| it.properties.iter().map(|it| &it.0).collect();
@@ -184,4 +184,10 @@ impl Oracle for Lenient<'_> {
     fn jobs(&self) -> usize {
         self.0.base.jobs()
     }
+}
+
+/// Whether this is the condition of one of the catalog's assertions.
+fn is_term(catalog: &Catalog, term: &str) -> bool {
+    let mut rests = catalog.assertions.iter().filter_map(|name| term.strip_prefix(name));
+    rests.any(|it| it.starts_with(": "))
 }

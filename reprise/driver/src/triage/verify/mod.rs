@@ -9,6 +9,7 @@
 //! - `comparison` runs them, and weighs the failures of the two builds.
 //! - `unreported` does the same for the failures that the plan leaves out.
 //! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
+//! - `unchecked` notices if that build passes only because it checks less.
 
 mod blame;
 mod comparison;
@@ -22,6 +23,7 @@ mod population;
 mod queue;
 mod search;
 mod twins;
+mod unchecked;
 mod unreported;
 
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
@@ -31,6 +33,7 @@ use population::Population;
 use reprise_plan::{Failure, Plan};
 use std::collections::BTreeMap;
 use std::time::Duration;
+use unchecked::UnmadeChecks;
 
 /// Variations are run in rounds, each derived from the results of those before it.
 const ROUND: usize = 64;
@@ -108,6 +111,13 @@ pub struct Counterexample {
     pub source: Source,
 }
 
+impl Counterexample {
+    /// Whether nothing has told its failure from this bug.
+    pub fn may_show(&self, bug: &Failure) -> bool {
+        self.source != Source::NewFailure && Difference::between(bug, &self.failure).is_none()
+    }
+}
+
 /// The kinds of plan that [`verify`] runs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
@@ -123,7 +133,7 @@ pub enum Source {
     NewFailure,
     /// A recorded failure, if another bug keeps it from running to its end.
     CutShort,
-    /// A recorded failure, if it still fails and only a probe tells that from the bug in question.
+    /// A recorded failure, if it still fails and only a probe or its wording tells that from the bug in question.
     Recorded,
     /// Any of these, if it fails only because it has more than the new build's profile allows.
     OutsideProfile,
@@ -174,7 +184,11 @@ pub fn verify(
             unreported::compare(&comparison, &mut seen)?;
         }
         if seen.verdict != Verdict::NotFixed {
-            ExtendedSearch::new(&comparison, &mut seen).run(seeds)?;
+            let mut unmade = UnmadeChecks::of(&comparison);
+            ExtendedSearch::new(&comparison, &mut seen, &mut unmade).run(seeds)?;
+            if let (Verdict::Fixed, Some(check)) = (seen.verdict, unmade.first()) {
+                (seen.verdict, seen.unchecked_property) = (Verdict::Inconclusive, Some(check));
+            }
         }
         Ok(())
     });

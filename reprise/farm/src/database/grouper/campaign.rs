@@ -52,7 +52,7 @@ impl CampaignGrouper {
     pub fn new(db: &Database, snapshot: &Snapshot) -> Result<CampaignGrouper, Error> {
         let earlier = db.pool.read(|sql| earlier_findings(sql, snapshot))?;
         let progress = &snapshot.progress;
-        let compared = match progress.reopened && progress.goal.base.is_some() {
+        let compared = match progress.reopened && progress.goal.may_be_compared() {
             true => db.pool.read(|sql| super::compared::listed(sql, snapshot.id))?,
             false => Vec::new(),
         };

@@ -23,7 +23,9 @@ impl Database {
                 let owner = progress.owner;
                 return Err(Error::Forbidden(format!("only {owner} or an admin may add to {id}")));
             }
-            if progress.goal.base.is_none() || (progress.finished.is_none() && !progress.reopened) {
+            if !progress.goal.may_be_compared()
+                || (progress.finished.is_none() && !progress.reopened)
+            {
                 return Err(Error::Invalid(format!("{id} is no finished campaign with a base")));
             }
             match compared {

@@ -132,6 +132,7 @@ impl Recorder {
     /// Looks for anomalies, which is sound at any point of a run.
     pub fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         self.report(world);
+        self.history.promises().terms().iter().for_each(|term| world.note_check(term));
         for anomaly in self.report.iter().flat_map(|report| &report.anomalies) {
             world.reported(Err(self.violation(anomaly)))?;
             if world.reports(anomaly.property) {

@@ -4,7 +4,10 @@ use super::copies::Copies;
 use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
-use crate::linearizability::{DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check};
+use crate::linearizability::{
+    Contradiction, DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check,
+    contradictions_behind,
+};
 use crate::{AllowedLoss, Era, Inspector, Operation, Standing};
 use reprise_host::{NodeId, Span};
 use reprise_plan::Violation;
@@ -84,11 +87,12 @@ impl HistoryChecker {
         }
     }
 
-    pub fn verdict(&mut self) -> Result<(), Violation> {
+    /// With a `world`, it goes past the violations that the plan does not report.
+    pub fn verdict(&mut self, world: Option<&dyn Inspector>) -> Result<(), Violation> {
         if self.losses.is_empty() {
-            return self.check();
+            return self.check(world);
         }
-        Era::all(&self.losses).try_for_each(|era| self.within(era).check())
+        Era::all(&self.losses).try_for_each(|era| self.within(era).check(world))
     }
 
     /// The history as it counts for one era.
@@ -152,7 +156,7 @@ impl HistoryChecker {
         part
     }
 
-    fn check(&mut self) -> Result<(), Violation> {
+    fn check(&mut self, world: Option<&dyn Inspector>) -> Result<(), Violation> {
         for (position, id) in (0..).zip(likely_order(&self.history)) {
             self.history.hint(id, position);
         }
@@ -162,17 +166,27 @@ impl HistoryChecker {
             // search is a violation too.
             Verdict::Violated(found) | Verdict::Undecided(found) => found,
         };
+        let Some(world) = world else { return Err(self.violation(&found)) };
+        world.reported(Err(self.violation(&found)))?;
+        if !world.reports(super::LINEARIZABILITY.0) {
+            return Ok(());
+        }
+        contradictions_behind(&self.history, &found, DEFAULT_BUDGET)
+            .try_for_each(|other| world.reported(Err(self.violation(&other))))
+    }
+
+    fn violation(&self, found: &Contradiction) -> Violation {
         let answer = |id: &OpId| self.notes[id.0 as usize].answer;
         let (node, at, _) = answer(&found.culprit).expect("a culprit has an output");
         let (op, symptom) = (self.notes[found.culprit.0 as usize].op, found.symptom.to_string());
         let summary = format!("No order of operations explains {node}'s reply to `{op}`.");
-        Err(Violation {
+        Violation {
             evidence: found.operations.iter().map(|&id| self.describe(id)).collect(),
             nodes: vec![node],
             events: found.operations.iter().filter_map(answer).map(|(.., event)| event).collect(),
             at: Some(at),
             ..Violation::new(super::LINEARIZABILITY.0, &symptom, summary)
-        })
+        }
     }
 
     fn describe(&self, id: OpId) -> String {

@@ -180,16 +180,23 @@ impl RegisterClients {
 
     /// As [`finish`](Self::finish), but leaves out violations that the plan does not report.
     pub fn check(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
-        world.reported(self.check_linearizability())?;
+        self.check_so_far(world)?;
         world.reported(self.check_liveness())?;
         let Some(copies) = &mut self.checker.copies else { return Ok(()) };
         copies.check(world);
         world.reported(copies.verdict.clone())
     }
 
+    /// As [`check_linearizability`](Self::check_linearizability), but goes past the violations that the
+    /// plan does not report.
+    pub fn check_so_far(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        world.note_check(super::LINEARIZABILITY.0);
+        self.checker.verdict(Some(world))
+    }
+
     /// Checks the history so far, which may be done at any time.
     pub fn check_linearizability(&mut self) -> Result<(), Violation> {
-        self.checker.verdict()
+        self.checker.verdict(None)
     }
 
     /// Checks that operations succeeded after the faults, which makes sense only at the end.

@@ -59,6 +59,7 @@ impl fmt::Display for Op {
     }
 }
 
+#[derive(Clone)]
 pub(super) struct Registers;
 
 impl Model for Registers {

@@ -1,18 +1,15 @@
 //! The guided search on one core: short runs, their second runs, and what they add to the corpus.
 
-use super::corpus::{Change, Corpus, Entry, EntryId};
+mod candidates;
+mod failures;
+
+use super::corpus::{Change, Corpus, Entry};
 use super::schedule::{Schedule, Source};
 use crate::{Batch, Goal, Mode, Profile};
 use fastrand::Rng;
-use reprise_driver::runner::{
-    BuildId, Input, Run, RunError, Runner, SPIN, SearchProcess, StepEnd, StepResult,
-    unrepeated_in_search,
-};
-use reprise_driver::triage::{FailureType, KnownBug, Witness};
-use reprise_plan::{
-    Actor, Catalog, Failure, FailureKind, GuidedRun, HandlerInfo, NodeId, Plan, RunPoint,
-    SearchStep, Seed, Span, TraceHash,
-};
+use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
+use reprise_driver::triage::{FailureType, KnownBug};
+use reprise_plan::{Catalog, NodeId, Plan, RunPoint, SearchStep, Seed, Span};
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -346,250 +343,6 @@ impl Searcher {
         };
         Err(RunError::Process(why))
     }
-
-    /// Makes a run's plan a candidate for the corpus, if it showed a feature that the corpus lacks.
-    fn offer(&mut self, runner: &Runner, plan: &[u8], run: &GuidedRun) -> bool {
-        let is_new = self.shared().corpus.note_run(&run.features);
-        let entry = is_new.then(|| Entry::of(plan, run, runner.build().id())).flatten();
-        let id = entry.and_then(|entry| self.shared().corpus.offer(entry));
-        if let (Some(id), Some((_, schedule))) = (id, &mut self.process) {
-            schedule.note_seen(id);
-        }
-        id.is_some()
-    }
-
-    fn take_replay(
-        &mut self,
-        runner: &mut Runner,
-        entry: &Entry,
-        plan: &[u8],
-        run: &GuidedRun,
-        batch: &mut Batch,
-    ) -> Result<(), RunError> {
-        let (id, totals) = (entry.id(), &mut batch.tally.totals.guided);
-        // A plan that passed only with the whole calm would fail its second run as it was saved.
-        let calm_for = parse(plan)?.calm_for;
-        if run.repaired || plan_of(entry).is_some_and(|saved| saved.calm_for < calm_for) {
-            totals.plans_repaired += u64::from(run.repaired);
-            self.shared().corpus.remove(id);
-            let features = [&run.features[..], &entry.features].concat();
-            self.offer(runner, plan, &GuidedRun { features, ..run.clone() });
-        } else if entry.build != *runner.build().id() {
-            let refreshed = self.shared().corpus.refresh(id, run);
-            totals.plans_compared += u64::from(refreshed.is_some());
-            totals.plans_diverged += u64::from(refreshed.is_some() && run.diverged.is_some());
-            self.unshared.extend(refreshed.filter(|it| it.confirmed));
-        } else if run.trace_hash == entry.trace_hash {
-            // Another process made the first run, so for a candidate this is the second.
-            totals.second_runs += u64::from(!entry.confirmed);
-            self.note_confirmed(id, batch);
-        } else {
-            // What is reported can change the length of a run, so the old hash proves nothing.
-            self.repeat(runner, parse(plan)?, run.trace_hash, batch)?;
-        }
-        Ok(())
-    }
-
-    /// Gives a candidate for the corpus its second run.
-    fn confirm(
-        &mut self,
-        runner: &mut Runner,
-        entry: &Entry,
-        batch: &mut Batch,
-    ) -> Result<(), RunError> {
-        entry.plan.get().as_bytes().clone_into(&mut self.latest_plan);
-        // An earlier hunt may have made the plan, and asked for other properties than this one.
-        let reports = self.reference_plan(runner)?.report.clone();
-        let agrees = match plan_of(entry) {
-            Some(plan) if plan.report != reports => return Ok(()),
-            Some(plan) => match self.repeat_entry(runner, entry, *plan, batch) {
-                Err(RunError::Invalid(_)) => false,
-                agrees => agrees?,
-            },
-            None => false,
-        };
-        match agrees {
-            true => self.note_confirmed(entry.id(), batch),
-            false => self.shared().corpus.remove(entry.id()),
-        }
-        Ok(())
-    }
-
-    /// An entry that was replayed on this build has the hash of that run, which was made with that
-    /// hunt's filters and not the plan's own. So only two new runs can show a mismatch.
-    fn repeat_entry(
-        &mut self,
-        runner: &mut Runner,
-        entry: &Entry,
-        plan: Plan,
-        batch: &mut Batch,
-    ) -> Result<bool, RunError> {
-        let mut expected = entry.trace_hash;
-        if entry.change != Change::NotCompared {
-            let run = runner.run(&Input::Plan(&plan))?;
-            batch.tally.totals.cpu += run.cpu;
-            expected = run.trace_hash;
-        }
-        self.repeat(runner, plan, expected, batch)
-    }
-
-    fn note_confirmed(&mut self, id: EntryId, batch: &mut Batch) {
-        let confirmed = self.shared().corpus.confirm(id);
-        batch.tally.totals.guided.plans_added += u64::from(confirmed.is_some());
-        self.unshared.extend(confirmed);
-    }
-
-    /// Runs a plan again in another process, and says whether it had the same trace. If it did not,
-    /// that is a failure.
-    fn repeat(
-        &mut self,
-        runner: &mut Runner,
-        plan: Plan,
-        expected: TraceHash,
-        batch: &mut Batch,
-    ) -> Result<bool, RunError> {
-        let run = runner.run(&Input::Plan(&plan))?;
-        batch.tally.totals.cpu += run.cpu;
-        batch.tally.totals.guided.second_runs += 1;
-        let agrees = run.failure.is_none() && run.trace_hash == expected;
-        if !agrees {
-            self.check(runner, plan, Some(unrepeated_in_search(None)), batch)?;
-        }
-        Ok(agrees)
-    }
-
-    /// A plan that killed its process may have a shortened calm, in which variations of it could
-    /// not recover. It gets the whole calm back, if it still fails then. If it does not, a death in
-    /// the system's checks is no failure: they may assert that the system has recovered.
-    fn with_whole_calm(
-        &mut self,
-        runner: &mut Runner,
-        plan: Plan,
-        death: &Failure,
-        batch: &mut Batch,
-    ) -> Result<Option<Plan>, RunError> {
-        let calm_for = self.whole_calm(runner, &plan)?;
-        let whole = Plan { calm_for, ..plan.clone() };
-        let run = runner.run_with_tight_limits(&Input::Plan(&whole))?;
-        batch.tally.totals.cpu += run.cpu;
-        let is_check =
-            |it: &HandlerInfo| !matches!(it.actor, Actor::Node(_)) && it.at >= plan.calm_at;
-        let was_too_early = plan.calm_for < calm_for
-            && death.kind != FailureKind::Nondeterminism
-            && death.handler.as_ref().is_some_and(is_check);
-        Ok(if run.failure.is_some() { Some(whole) } else { Some(plan).filter(|_| !was_too_early) })
-    }
-
-    /// Confirms a failure that the search's process saw, and records it. Those of a type that is
-    /// both common and ignored are only counted, as ignored violations are.
-    fn check_failure(
-        &mut self,
-        runner: &mut Runner,
-        plan: Plan,
-        seen: Failure,
-        batch: &mut Batch,
-    ) -> Result<(), RunError> {
-        if self.shared().recorded.contains(&failure_id(&plan)) {
-            return Ok(());
-        }
-        let failure_type = FailureType::of(&seen);
-        self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
-        if !self.is_sampled(&failure_type) {
-            let run = runner.run(&Input::Plan(&plan))?;
-            self.goal.charge_for_failure(&run, &mut batch.tally.totals);
-            batch.tally.totals.guided.second_runs += 1;
-            if run.failure.as_ref().is_some_and(|failure| FailureType::of(failure) == failure_type)
-            {
-                if self.goal.ignores(&failure_type) {
-                    *self.shared().failures.entry(failure_type).or_default() += 1;
-                    batch.tally.totals.guided.failures_ignored += 1;
-                } else {
-                    self.record(plan, run, batch);
-                }
-                return Ok(());
-            }
-        }
-        // The search goes by CPU time, which only suggests a `spin`, or has a run given up.
-        let is_verdict =
-            seen.property != SPIN && seen.kind != reprise_plan::FailureKind::Unsupported;
-        let otherwise = is_verdict.then(|| unrepeated_in_search(Some(&seen)));
-        self.check(runner, plan, otherwise, batch)
-    }
-
-    /// Draws whether the next failure of this type gets the full treatment. See [`Shared::new`].
-    fn is_sampled(&mut self, failure_type: &FailureType) -> bool {
-        let earlier = self.shared().failures.get(failure_type).copied().unwrap_or(0);
-        self.rng.u64(0..=earlier) < self.shared().checked_per_failure_type
-    }
-
-    /// A system need not recover within a shortened calm.
-    fn check_with_whole_calm(
-        &mut self,
-        runner: &mut Runner,
-        plan: Plan,
-        batch: &mut Batch,
-    ) -> Result<(), RunError> {
-        let calm_for = self.whole_calm(runner, &plan)?;
-        self.check(runner, Plan { calm_for, ..plan }, None, batch)
-    }
-
-    /// Checks a plan as a reference seed is checked, and records its failure. If it passes, the
-    /// failure is `otherwise`.
-    fn check(
-        &mut self,
-        runner: &mut Runner,
-        plan: Plan,
-        otherwise: Option<Failure>,
-        batch: &mut Batch,
-    ) -> Result<(), RunError> {
-        let mut run = runner.check(&Input::Plan(&plan))?;
-        match run.failure {
-            Some(_) => self.goal.charge_for_failure(&run, &mut batch.tally.totals),
-            None => batch.tally.totals.cpu += run.cpu,
-        }
-        batch.tally.totals.guided.second_runs += 1;
-        // The search shortens the calm, and a correct system may need all of it to recover. It
-        // retries such a run itself, unless its process was killed first.
-        let calm_for = self.whole_calm(runner, &plan)?;
-        let has_violation = run.outcome.as_ref().is_some_and(|it| it.violation.is_some());
-        if has_violation && plan.calm_for < calm_for {
-            return self.check(runner, Plan { calm_for, ..plan }, otherwise, batch);
-        }
-        if run.failure.is_none() {
-            (run.failure, run.outcome, run.replayed) = (otherwise, None, false);
-        }
-        self.record(plan, run, batch);
-        Ok(())
-    }
-
-    /// Records the failures of a plan that have an ignored finding's symptom, but not its bug. Returns
-    /// those that have both.
-    fn set_apart(
-        &mut self,
-        runner: &mut Runner,
-        plan: &Plan,
-        may_show: impl Fn(&FailureType) -> bool,
-        batch: &mut Batch,
-    ) -> Result<Vec<Witness>, RunError> {
-        // The search shortens the calm, and a correct system may need all of it to recover.
-        let plan = Plan { calm_for: self.whole_calm(runner, plan)?, ..plan.clone() };
-        let totals = &mut batch.tally.totals;
-        let examined = self.goal.examine(runner, &self.catalog, &plan, may_show, totals)?;
-        for other in examined.set_apart {
-            self.record(other.plan, other.run, batch);
-        }
-        Ok(examined.left_out)
-    }
-
-    /// Records a run if it failed, unless its plan is on record already.
-    fn record(&self, plan: Plan, run: Run, batch: &mut Batch) {
-        let Some(failure) = &run.failure else { return };
-        let (id, mut shared) = (failure_id(&plan), self.shared());
-        if shared.recorded.insert(id) {
-            *shared.failures.entry(FailureType::of(failure)).or_default() += 1;
-            batch.add_guided_failure(&self.catalog, id, plan, run);
-        }
-    }
 }
 
 fn plan_of(entry: &Entry) -> Option<Box<Plan>> {
@@ -610,7 +363,8 @@ fn a_crash_while_making_a_plan_is_counted_and_a_series_of_them_ends_the_hunt() {
     let shared = Arc::new(Mutex::new(Shared::new(&BuildId::of(&[]), 1)));
     let goal = Goal::new("0..1".parse().unwrap());
     let mut searcher = Searcher::new(shared, catalog.unwrap(), &goal, Seed(0));
-    let failure = Failure::from(reprise_plan::Violation::new("panic", "index", "A panic."));
+    let failure =
+        reprise_plan::Failure::from(reprise_plan::Violation::new("panic", "index", "A panic."));
     let mut all = Batch::default();
     for crashes in 1..=FALSE_STARTS_MAX {
         let mut step = Batch::default();
