@@ -674,3 +674,27 @@ fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
         }
     }
 }
+
+/// A twin that is only rarer would give the same runs.
+#[test]
+#[should_panic(expected = "the twin is gone")]
+fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
+    let workdir = Workdir::new();
+    let hunt = |name, one_in| {
+        let bugs = [("0..5000", 1), ("5000..10000", one_in)]
+            .map(|(lots, one_in)| format!("{lots}/{one_in}/fresh_reads/stale/A reply is old."));
+        let bugs = [&*bugs[0], &bugs[1], "# declares the stale read of lot 0"];
+        format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
+    };
+    let [_, head, later] = [hunt("base", 10_000), hunt("head", 1), hunt("later", 20)];
+    let twin = workdir.json(1, &format!("{head} --base ./base"))["findings"][0].take();
+    let mut plan: Value = serde_json::from_str(&workdir.read(text(&twin["plan"]))).unwrap();
+    let unlucky = (0..1_000).find(|luck| {
+        plan["luck"] = luck.to_string().into();
+        workdir.write("plan.json", &plan.to_string());
+        workdir.run("replay plan.json --build ./later").status() == 1
+    });
+    let edit = format!("json_set(finding, '$.plan.luck', '{}')", unlucky.unwrap());
+    edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
+    assert_ne!(workdir.run(&later).status(), 1, "the twin is gone");
+}

@@ -350,6 +350,19 @@ fn what_a_user_had_verified_under_layout_10_stays_closed(database: TestDatabase)
         assert!(team.farm.db.results(id).unwrap().rechecks[0].is_closed_by_user());
         assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
     }
+
+    // A worker of that version had spooled the next hunt's result.
+    team.submit("ann", 8, |_, _| {});
+    while !matches!(team.worker.task(), Some(Task::Recheck(_))) {
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+    }
+    team.worker.work(u64::MAX);
+    let spooled = &mut team.worker.outbox.last_mut().unwrap().batch.rechecks[0];
+    (spooled.is_verified_by_user, spooled.on_farm) = Default::default();
+    team.work();
+    team.submit("ann", 8, |_, _| {});
+    team.work();
+    assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
 }
 
 fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {

@@ -6,8 +6,8 @@ use crate::linearizability::history::{NEVER, Op};
 use crate::linearizability::partition::parts;
 use crate::linearizability::{Contradiction, History, Key, Model, OpId, Outcome, Verdict, check};
 
-/// So many wrong replies are forgotten one by one. After that, each takes its keys with it.
-const SINGLE_STEPS: usize = 8;
+/// So many wrong reads are forgotten one by one. After that, each takes all reads of its keys with it.
+const SINGLE_STEPS: usize = 24;
 const STEPS_MAX: usize = 64;
 
 /// Further contradictions, each proved without the replies that the earlier ones blame. Each gets
@@ -49,14 +49,16 @@ where
     without(history, |id| id == culprit || repeats(id))
 }
 
-/// The history without all that shares a key with an operation, directly or through others.
+/// The history without all that shares a key with an operation, directly or through others. If that
+/// is a read, the writes stay.
 fn without_keys<M>(history: &History<M>, culprit: OpId) -> History<M>
 where
     M: Model<Input: Clone, Output: Clone> + Clone,
 {
     let own = parts(history).into_iter().find(|it| it.ops.binary_search(&culprit).is_ok());
     let own = own.expect("each operation is in a part").ops;
-    without(history, |id| own.binary_search(&id).is_ok())
+    let is_write = history.writes(culprit);
+    without(history, |id| own.binary_search(&id).is_ok() && (is_write || !history.writes(id)))
 }
 
 /// Operations keep their numbers.

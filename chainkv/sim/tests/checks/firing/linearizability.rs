@@ -53,7 +53,7 @@ fn an_ignored_stale_read_does_not_hide_a_refused_write() {
 
         fn reply(&mut self, bytes: &mut Vec<u8>) {
             self.1 += 1;
-            if self.1 > 300 && bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
+            if self.1 > 100 && bytes.len() == 7 && bytes.starts_with(b":") && bytes[4] == b'7' {
                 *bytes = b"-UNAVAILABLE\r\n".into();
             }
         }

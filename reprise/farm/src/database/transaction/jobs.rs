@@ -68,7 +68,8 @@ impl Transaction<'_> {
                 if let [recheck] = &batch.rechecks[..]
                     && recheck.id == finding =>
             {
-                self.end_recheck(campaign, seen_in, recheck)?;
+                let recheck = self.with_verifier(id, recheck.clone())?;
+                self.end_recheck(campaign, seen_in, &recheck)?;
             }
             (JobKind::Diagram(seed), End::Drawn(page), _) => self.sql.change(
                 "INSERT INTO diagrams VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",

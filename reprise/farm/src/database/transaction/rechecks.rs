@@ -163,6 +163,18 @@ impl Transaction<'_> {
         self.add_rechecks(campaign, parts)
     }
 
+    /// Adds who had verified the fix, which a result from an earlier version's spool does not say.
+    pub(super) fn with_verifier(&mut self, job: u64, recheck: Recheck) -> Result<Recheck, Error> {
+        if recheck.gone_on.is_none() || recheck.is_verified_by_user {
+            return Ok(recheck);
+        }
+        let text: String = self.sql.one("SELECT subject FROM jobs WHERE id = $1", values![job])?;
+        // One that is nested too deeply to be read has never closed a finding.
+        let Ok(task) = serde_json::from_str(&text) else { return Ok(recheck) };
+        let Recheck { is_verified_by_user, on_farm, .. } = Recheck::of(&task);
+        Ok(Recheck { is_verified_by_user, on_farm, ..recheck })
+    }
+
     /// Takes the result of a recheck's job.
     pub(super) fn end_recheck(
         &mut self,
