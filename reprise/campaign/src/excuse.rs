@@ -27,8 +27,7 @@ impl Excuse {
 impl Finding {
     /// Why it does not count, if it does not. What a comparison with the base has shown comes first.
     pub fn excuse(&self) -> Option<Excuse> {
-        // A run with no verdict shows nothing of a change, whatever became of it on the base.
-        match self.attribution.filter(|_| self.failure.kind.is_bug()).map(|it| it.origin) {
+        match self.attribution.map(|it| it.origin) {
             Some(BugOrigin::Inherited) => Some(Excuse::Inherited),
             Some(BugOrigin::Introduced | BugOrigin::Undecided) => None,
             None => self.ignored.then_some(Excuse::Ignored),

@@ -23,6 +23,9 @@ use std::time::Duration;
 /// The CPU time for learning what an inherited bug looks like. Its failures are compared in any case.
 const STUDY_MAX: Duration = Duration::from_secs(30);
 
+/// A change passes only if at most one run in so many has no verdict.
+const RUNS_PER_UNSUPPORTED_MIN: u64 = 50;
+
 /// A failure's round and seed, and its plan if a recheck has recorded that.
 type Excused = (CampaignId, Seed, Option<Plan>);
 
@@ -122,7 +125,51 @@ impl<'a> Judge<'a> {
         Ok(inherited)
     }
 
-    /// A run with no verdict has no origin, and the profile leaves out symptoms whatever causes them.
+    /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing.
+    pub fn attribute_unsupported_runs(&self, rounds: &[CampaignId]) -> Result<()> {
+        let (mut runs, mut unsupported) = (0, Vec::new());
+        for &round in rounds {
+            let totals = self.state.totals(round)?;
+            runs += totals.seeds_checked + totals.guided.runs;
+            for (finding, seeds) in self.findings_of(round)?.into_iter().filter(|it| it.0.counts())
+            {
+                if finding.failure.kind.is_bug() || seeds.is_empty() {
+                    return Ok(());
+                }
+                unsupported
+                    .extend(seeds.into_iter().map(|it| (round, it, finding.failure_type.clone())));
+            }
+        }
+        if unsupported.len() as u64 * RUNS_PER_UNSUPPORTED_MIN > runs {
+            return Ok(());
+        }
+        let mut runner = Runner::new(self.head);
+        for (round, seed, lack) in &unsupported {
+            let Some(plan) = self.plan_of(*round, *seed, &mut runner)? else { return Ok(()) };
+            let ask = |change: Change<'_>| Ok(change.base_lacks_verdict_too(&plan, lack)?);
+            match self.compare(*round, format!("run {seed}"), None, ask) {
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
+                // The run may have had no verdict because it cannot be made at all.
+                Err(error) => {
+                    note(format_args!("note: {error:#}"));
+                    return Ok(());
+                }
+            }
+        }
+        for round in BTreeSet::from_iter(unsupported.iter().map(|it| it.0)) {
+            let mut findings = self.findings_of(round)?;
+            for (finding, _) in findings.iter_mut().filter(|it| it.0.counts()) {
+                let inherited = Attribution::without_variations(BugOrigin::Inherited);
+                finding.attribution = Some(inherited);
+                announce(finding, inherited);
+            }
+            self.state.replace_findings(round, &findings)?;
+        }
+        Ok(())
+    }
+
+    /// A run with no verdict is judged last, and the profile leaves out symptoms whatever causes them.
     fn is_compared(&self, failure_type: &FailureType) -> bool {
         failure_type.kind.is_bug() && !self.wanted.profile_ignores(failure_type)
     }

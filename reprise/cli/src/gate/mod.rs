@@ -73,7 +73,9 @@ pub fn run(
         }
     };
     if !(has_failed && wanted.first) {
-        judge.look_for_new_bugs(&[&rounds[..], &[last]].concat())?;
+        let all = [&rounds[..], &[last]].concat();
+        judge.look_for_new_bugs(&all)?;
+        judge.attribute_unsupported_runs(&all)?;
     }
     state.conclude(last, &rounds)?;
     Ok(last)

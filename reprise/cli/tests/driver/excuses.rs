@@ -158,6 +158,20 @@ fn runs_with_no_verdict_are_not_inherited_and_ignoring_them_all_is_no_pass() {
 }
 
 #[test]
+fn a_rare_run_with_no_verdict_holds_up_a_change_only_if_it_may_hide_a_new_bug() {
+    let workdir = Workdir::new();
+    let lots = format!("{}..{}", workdir.lot(0), workdir.lot(0) + 1);
+    let hard = format!("{lots}/1/unsupported/long/Too long.");
+    let head = workdir.plant("head", &[&hard]);
+    for (on_base, status) in [(&*hard, 0), ("# nothing", 2)] {
+        workdir.plant("base", &[on_base]);
+        let gate = format!("hunt {head} --base ./base --seeds 0..60 --no-shrink -j2 --junit j.xml");
+        workdir.json(status, &format!("{gate} --state {status}"));
+        assert_eq!(workdir.read("j.xml").contains("<error"), status == 2);
+    }
+}
+
+#[test]
 fn the_reference_profile_leaves_out_a_symptom_beside_declarations_and_in_a_gate() {
     let workdir = Workdir::new();
     workdir.plant("base", &[]);

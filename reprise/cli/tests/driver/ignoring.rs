@@ -35,9 +35,7 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
             let hunt = hunt.replace("-j2", "-j1");
             let alone = workdir.json(0, &hunt);
             assert!(number(&alone["ignored_alike"]) > 0);
-            // Short runs can also reach the late copy by `buggify!` alone, which leaves a doubt.
-            let may_doubt = known == LATE_COPY && search.contains("--guided");
-            assert!(may_doubt || alone["ignored_undecided"] == 0);
+            assert_eq!(alone["ignored_undecided"], 0);
 
             workdir.profile("bugs.toml", &[known, other]);
             let both = workdir.json(1, &hunt);

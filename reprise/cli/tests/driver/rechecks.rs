@@ -669,7 +669,7 @@ fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
                 serde_json::from_str(&workdir.read(text(&next["findings"][0]["plan"]))).unwrap();
             assert!(!plan["faults"].to_string().contains("crash"), "{plan:#}");
         } else {
-            let apart = &next["earlier_findings"][0];
+            let apart = &next["rechecks"][0];
             assert!(apart["label"] == "outside_profile" && apart["rerun"] == 0, "{apart:#}");
         }
     }

@@ -375,3 +375,21 @@ fn the_probes_of_an_outage_do_not_outvote_the_bugs_own() {
     assert!(is_taken_for(&oracle, known.clone(), &known));
     assert!(!is_taken_for(&oracle, known, &other));
 }
+
+#[test]
+fn a_run_with_no_verdict_is_the_bases_unless_the_change_fails_otherwise_near_its_plan() {
+    let hard = Failure::from(Violation::new(Violation::UNSUPPORTED, "too hard", ""));
+    let plan = short(1, &[]);
+    let base = failing(|it| (*it != plan && one_in(4, it)).then(|| hard.clone()));
+    for (besides, is_inherited) in
+        [(None, true), (Some(stale()), false), (Some(hard.clone()), false)]
+    {
+        let head =
+            failing(|it| (*it == plan || one_in(5, it)).then(|| hard.clone()).or(besides.clone()));
+        let change = reprise_driver::triage::Change { base: &base, head: &head };
+        assert_eq!(
+            change.base_lacks_verdict_too(&plan, &FailureType::of(&hard)).unwrap(),
+            is_inherited
+        );
+    }
+}

@@ -290,7 +290,7 @@ pub(super) fn repeats(failure: &Failure, head: &Run, base: &Run) -> bool {
 
 /// Whether two runs did the very same and then failed, though an edit may have renamed the function
 /// that panics, or reworded the check.
-fn is_same_run(one: &Run, other: &Run) -> bool {
+pub(super) fn is_same_run(one: &Run, other: &Run) -> bool {
     let failures = one.failure.as_ref().zip(other.failure.as_ref());
     failures.is_some_and(|(one, other)| one.property == other.property)
         && (one.trace_hash, one.events) == (other.trace_hash, other.events)

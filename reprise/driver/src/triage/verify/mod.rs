@@ -17,6 +17,7 @@ pub(super) mod deleted_check;
 mod duel;
 mod extended;
 mod lenient;
+mod no_verdict;
 pub(super) mod origin;
 mod places;
 mod population;

@@ -49,7 +49,7 @@ pub(super) fn compare(
     Ok(())
 }
 
-fn count(batch: &Batch) -> BTreeMap<FailureType, usize> {
+pub(super) fn count(batch: &Batch) -> BTreeMap<FailureType, usize> {
     let mut counts = BTreeMap::new();
     for failure in batch.runs.iter().flatten().filter_map(|run| run.failure.as_ref()) {
         *counts.entry(FailureType::of(failure)).or_default() += 1;
