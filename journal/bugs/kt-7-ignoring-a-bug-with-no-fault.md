@@ -8,7 +8,7 @@
 
 **Fix.** Its probes are those that all its failing variations reach, and that none of at least eight passing ones does.
 
-**Still open.** With no such probe, for a hang or a leak, and where `buggify!` leads to all of a bug's probes, one build's runs do not tell two bugs apart. To refuse those hunts would mean that such a bug can never be ignored.
+**Still open.** With no such probe, and for a hang or a leak, one build's runs do not tell two bugs apart; [two builds' do](kt-6-later-twin-of-an-ignored-bug.md). To refuse those hunts would mean that such a bug can never be ignored.
 A declaration for executables may still name no probe. To demand one would refuse a server that is someone else's, and to learn one would cost each hunt about a hundred runs; neither was built. Two `known_issue_` tests show these.
 
 **Cost.** None in runs. A bug that is also reached without those probes is listed twice.

@@ -18,4 +18,4 @@ So a verdict is the farm's if that had judged the build before any of the owner'
 
 ## Cost, and what is left
 A user who verified the very build that the farm had already judged is left with the farm's verdict.
-A result that an old worker hands in after the upgrade still lacks both facts, and reopens its finding until the state directory that verified it hunts again.
+A result from an old worker's spool lacks both facts too, so the farm takes them from its job.

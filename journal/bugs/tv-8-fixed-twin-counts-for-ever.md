@@ -11,3 +11,4 @@
 **Cost.** Up to 192 more runs on each build for a twin, and a longer recheck. Where the plan decides alone, the old bug may still fail it by chance on some build. A twin that an earlier version recorded has no counts, so it is kept apart only if its base never failed.
 
 **Test.** `a_twin_that_is_gone_fails_no_hunt_though_the_old_bug_fails_some_of_its_plans`, in `reprise/cli/tests/driver/excuses.rs`.
+`known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt` shows what is left. A twin that an edit has only made rarer gives the same runs, so to pass them would be a false pass. `hunt --base` decides.

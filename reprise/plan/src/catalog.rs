@@ -18,7 +18,7 @@ pub struct Catalog {
     pub operations: Vec<String>,
     /// Each property's name, with what it promises in one sentence.
     pub properties: Vec<(String, String)>,
-    /// The names of its assertions, such as `always!`, and the terms of its properties, each as
+    /// The names of its assertions, such as `always!`, and the terms of those and of its properties, each as
     /// `property: term`. They have no bearing on any plan.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assertions: Vec<String>,

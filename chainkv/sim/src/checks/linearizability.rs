@@ -10,7 +10,7 @@ use crate::model::KeyValue;
 use crate::record::{Hint, Record};
 use reprise::Inspector;
 use reprise::linearizability::{
-    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, contradictions_behind,
+    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, all_contradictions,
     hinted_output,
 };
 use reprise::plan::Violation;
@@ -27,11 +27,11 @@ pub fn check(
     history: &History<KeyValue>,
 ) -> Result<(), Violation> {
     let proved = |it: &_| violation(record, history, it, "no order of the operations explains");
-    let (first, found) = match reprise::linearizability::check(history, DEFAULT_BUDGET) {
+    let first = match reprise::linearizability::check(history, DEFAULT_BUDGET) {
         Verdict::Linearizable => return Ok(()),
-        Verdict::Violated(found) => (proved(&found), found),
+        Verdict::Violated(found) => proved(&found),
         Verdict::Undecided(found) => match ledger::refute(history) {
-            Some(proof) => (refuted(record, &found, proof), found),
+            Some(proof) => refuted(record, &found, proof),
             None => return Err(undecided(record, history, &found)),
         },
     };
@@ -39,7 +39,8 @@ pub fn check(
     if !world.reports(PROPERTY.0) {
         return Ok(());
     }
-    contradictions_behind(history, &found, DEFAULT_BUDGET)
+    all_contradictions(history, DEFAULT_BUDGET)
+        .into_iter()
         .try_for_each(|other| world.reported(Err(proved(&other))))
 }
 

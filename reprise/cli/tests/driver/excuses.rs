@@ -34,6 +34,16 @@ fn declaring_an_old_bug_does_not_excuse_its_twin_though_that_is_met_first() {
     assert_eq!(passed["findings"][0]["excuse"], "inherited");
 }
 
+/// A declaration has no build of its own that lacks the twin.
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_declaration_excuses_no_twin() {
+    let workdir = Workdir::new();
+    let head = workdir.plant("head", &[OLD, TWIN, DECLARED]);
+    let hunt = workdir.run(&format!("hunt {head} {} -j1", one_of(&workdir, 5000..9000)));
+    assert!(!hunt.succeeded(), "the hunt passed");
+}
+
 #[test]
 fn a_change_may_declare_a_bug_that_it_exposes() {
     let workdir = Workdir::new();

@@ -121,6 +121,18 @@ fn a_later_bug_that_looks_just_like_the_ignored_one_is_a_finding_until_it_is_gon
 }
 
 #[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_ignoring_a_bug_hides_no_twin_that_its_first_build_has_too() {
+    let workdir = Workdir::new();
+    let lots = [0, 1].map(|seed| workdir.lot(seed));
+    let [known, other] = lots.map(|it| format!("{it}..{}/1/fresh_reads/stale/It is old.", it + 1));
+    let hunt = format!("hunt {} -j2 --seeds", workdir.plant("both", &[&known, &other]));
+    let id = workdir.json(1, &format!("{hunt} 0..1"))["findings"][0]["id"].take();
+    let both = workdir.run(&format!("{hunt} 1..2 --ignore {}", text(&id)));
+    assert!(!both.succeeded(), "the hunt passed");
+}
+
+#[test]
 fn a_bug_that_several_families_of_fault_reach_is_ignored_whole() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);

@@ -687,14 +687,13 @@ fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
         format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
     };
     let [_, head, later] = [hunt("base", 10_000), hunt("head", 1), hunt("later", 20)];
-    let twin = workdir.json(1, &format!("{head} --base ./base"))["findings"][0].take();
-    let mut plan: Value = serde_json::from_str(&workdir.read(text(&twin["plan"]))).unwrap();
-    let unlucky = (0..1_000).find(|luck| {
-        plan["luck"] = luck.to_string().into();
-        workdir.write("plan.json", &plan.to_string());
-        workdir.run("replay plan.json --build ./later").status() == 1
-    });
-    let edit = format!("json_set(finding, '$.plan.luck', '{}')", unlucky.unwrap());
+    workdir.json(1, &format!("{head} --base ./base"));
+    // The twin is given one of its failing plans that the old bug's rare half will fail too.
+    let rare = workdir.plant("rare", &["5000..10000/20/fresh_reads/stale/A reply is old."]);
+    let rare = workdir
+        .json(1, &format!("hunt {rare} --seeds 0..999 --first --no-shrink -j1 --state other"));
+    let plan = workdir.read(text(&rare["findings"][0]["plan"])).replace('\'', "''");
+    let edit = format!("json_set(finding, '$.plan', json('{plan}'))");
     edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
     assert_ne!(workdir.run(&later).status(), 1, "the twin is gone");
 }

@@ -2,7 +2,7 @@
 
 use crate::bank::{Ask, Bank};
 use reprise::linearizability::{
-    DEFAULT_BUDGET, History, OpId, Symptom, Verdict, check, contradictions_behind,
+    DEFAULT_BUDGET, History, OpId, Symptom, Verdict, all_contradictions, check,
 };
 
 /// An operation that is hinted to take effect in its turn.
@@ -128,7 +128,7 @@ fn a_flood_of_one_contradiction_hides_no_other_and_its_consequences_are_not_list
     (0..20).for_each(|_| _ = done(history, Ask::Get(vec![1]), &[100]));
     (107..200).for_each(|sum| _ = done(history, Ask::Add(1, 1), &[sum]));
     let Verdict::Violated(first) = check(history, DEFAULT_BUDGET) else { panic!("it passed") };
-    let behind = contradictions_behind(history, &first, DEFAULT_BUDGET).map(|it| it.symptom);
+    let behind = all_contradictions(history, DEFAULT_BUDGET).into_iter().map(|it| it.symptom);
     let others = Vec::from_iter(behind.filter(|it| *it != Symptom::StaleRead));
     assert_eq!((first.symptom, &others[..]), (Symptom::StaleRead, &[Symptom::AppliedTwice][..]));
 }

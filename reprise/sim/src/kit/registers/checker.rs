@@ -5,8 +5,7 @@ use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
 use crate::linearizability::{
-    Contradiction, DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check,
-    contradictions_behind,
+    Contradiction, DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, all_contradictions, check,
 };
 use crate::{AllowedLoss, Era, Inspector, Operation, Standing};
 use reprise_host::{NodeId, Span};
@@ -171,7 +170,8 @@ impl HistoryChecker {
         if !world.reports(super::LINEARIZABILITY.0) {
             return Ok(());
         }
-        contradictions_behind(&self.history, &found, DEFAULT_BUDGET)
+        all_contradictions(&self.history, DEFAULT_BUDGET)
+            .into_iter()
             .try_for_each(|other| world.reported(Err(self.violation(&other))))
     }
 
