@@ -10,9 +10,11 @@ mod base;
 mod checkout;
 mod excuses;
 mod judge;
+mod later_twins;
 mod outside;
 
 pub use base::Base;
+pub use later_twins::look_for_later_twins;
 
 use crate::jobs::Jobs;
 use anyhow::Result;
@@ -71,7 +73,9 @@ pub fn run(
         }
     };
     if !(has_failed && wanted.first) {
-        judge.look_for_new_bugs(&[&rounds[..], &[last]].concat())?;
+        let all = [&rounds[..], &[last]].concat();
+        judge.look_for_new_bugs(&all)?;
+        judge.attribute_unsupported_runs(&all)?;
     }
     state.conclude(last, &rounds)?;
     Ok(last)

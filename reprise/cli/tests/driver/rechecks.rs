@@ -727,3 +727,50 @@ fn a_finding_that_is_outside_the_profile_still_has_its_failures_within_it_run() 
         workdir.json(status, &format!("hunt {build} --seeds 0..1 -j2"));
     }
 }
+
+#[test]
+fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
+    for (needs, status) in [("# no fault", 1), ("# after a restart", 0)] {
+        let workdir = Workdir::new();
+        let hunt = workdir.plant("old", &[needs, &only(&workdir, 0)]);
+        let hunt = format!("hunt {hunt} --no-shrink -j1");
+        let lots = workdir.read("lots.toml");
+        let crashes = "faults.crash = { percent = 100, every = '200ms', lasts = '50ms' }";
+        workdir.write("lots.toml", &format!("{lots}\n{crashes}"));
+        workdir.json(1, &format!("{hunt} --seeds 0..1"));
+
+        workdir.write("lots.toml", &format!("{lots}\nonly_faults = ['pause']"));
+        let next = workdir.json(status, &format!("{hunt} --seeds 1..2"));
+        if status == 1 {
+            let plan: Value =
+                serde_json::from_str(&workdir.read(text(&next["findings"][0]["plan"]))).unwrap();
+            assert!(!plan["faults"].to_string().contains("crash"), "{plan:#}");
+        } else {
+            let apart = &next["rechecks"][0];
+            assert!(apart["label"] == "outside_profile" && apart["rerun"] == 0, "{apart:#}");
+        }
+    }
+}
+
+/// A twin that is only rarer would give the same runs.
+#[test]
+#[should_panic(expected = "the twin is gone")]
+fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
+    let workdir = Workdir::new();
+    let hunt = |name, one_in| {
+        let bugs = [("0..5000", 1), ("5000..10000", one_in)]
+            .map(|(lots, one_in)| format!("{lots}/{one_in}/fresh_reads/stale/A reply is old."));
+        let bugs = [&*bugs[0], &bugs[1], "# declares the stale read of lot 0"];
+        format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
+    };
+    let [_, head, later] = [hunt("base", 10_000), hunt("head", 1), hunt("later", 20)];
+    workdir.json(1, &format!("{head} --base ./base"));
+    // The twin is given one of its failing plans that the old bug's rare half will fail too.
+    let rare = workdir.plant("rare", &["5000..10000/20/fresh_reads/stale/A reply is old."]);
+    let rare = workdir
+        .json(1, &format!("hunt {rare} --seeds 0..999 --first --no-shrink -j1 --state other"));
+    let plan = workdir.read(text(&rare["findings"][0]["plan"])).replace('\'', "''");
+    let edit = format!("json_set(finding, '$.plan', json('{plan}'))");
+    edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
+    assert_ne!(workdir.run(&later).status(), 1, "the twin is gone");
+}
