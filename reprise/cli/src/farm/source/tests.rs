@@ -273,6 +273,18 @@ fn a_fork_does_not_speak_for_a_followed_branch() {
 }
 
 #[test]
+#[should_panic(expected = "the fork speaks for the team")]
+fn known_issue_a_fork_that_cannot_be_asked_passes_for_the_team() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let shared = team.commit("one");
+    let fork = checkout_of(&team, &shared, 99);
+    farm.hunt(&fork, true);
+    let of_fork = checkout_of(&fork, &fork.commit("unmerged"), 99);
+    drop(fork);
+    assert_eq!(farm.hunt(&of_fork, false).1, shared, "the fork speaks for the team");
+}
+
+#[test]
 fn a_late_job_moves_a_branch_only_if_the_remote_still_has_its_commit() {
     for (depth, filters) in [(1, true), (1, false), (99, true)] {
         let (origin, farm) = (Repository::new(), Farm::new());
