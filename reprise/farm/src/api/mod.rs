@@ -90,8 +90,8 @@ pub(crate) use transfer::assemble;
 pub(crate) use transport::{Address, cryptography};
 pub use transport::{Error, ErrorBody};
 pub use version::Version;
-pub(crate) use work::SHRINKING_MAX;
 pub use work::{
     Assignment, CorpusPart, End, Exchange, ExchangeReply, News, Piece, Repetition, Search,
     SpotCheck, Task,
 };
+pub(crate) use work::{FAILURE_SEND_INTERVAL, HEARTBEAT_GAP, NAME_AFTER, SHRINKING_MAX};

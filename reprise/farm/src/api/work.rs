@@ -23,6 +23,13 @@ use std::time::Duration;
 /// lie about its CPU time.
 pub(crate) const SHRINKING_MAX: Duration = Duration::from_secs(150);
 
+/// When seeds keep failing, their pieces are sent no more often than this.
+pub(crate) const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
+/// A failure has usually been acknowledged by then. If not, a heartbeat names it.
+pub(crate) const NAME_AFTER: Duration = Duration::from_millis(1500);
+/// The least time between heartbeats.
+pub(crate) const HEARTBEAT_GAP: Duration = Duration::from_millis(250);
+
 /// A worker's request: its heartbeat, its results, and how much more work it wants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Exchange {

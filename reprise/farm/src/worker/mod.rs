@@ -17,12 +17,12 @@ mod core;
 mod corpora;
 mod courier;
 mod executor;
-pub(crate) mod heartbeat;
+mod heartbeat;
 mod lease;
 mod lease_table;
 mod main_loop;
 mod spool;
-pub(crate) mod uploader;
+mod uploader;
 
 pub use executor::run_helper_if_asked;
 pub use main_loop::{Config, Error, work};

@@ -1,6 +1,8 @@
 //! The thread that makes a worker's exchanges with the farm: it sends results and fetches leases.
 
-use crate::api::{Client, End, Error, Exchange, ExchangeReply, PIECES_MAX, Piece};
+use crate::api::{
+    Client, End, Error, Exchange, ExchangeReply, FAILURE_SEND_INTERVAL, PIECES_MAX, Piece,
+};
 use crate::worker::builds::Builds;
 use crate::worker::corpora::Corpora;
 use crate::worker::lease_table::LeaseTable;
@@ -14,8 +16,6 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 const TICK: Duration = Duration::from_millis(20);
-/// When seeds keep failing, their pieces are sent no more often than this.
-pub const FAILURE_SEND_INTERVAL: Duration = Duration::from_secs(1);
 /// How long before a core would idle its next lease is asked for, besides two round trips.
 const LEAD: Duration = Duration::from_millis(700);
 const BACKOFF_MIN: Duration = Duration::from_millis(200);
