@@ -140,10 +140,19 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
     let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
+    let look_for_later_twins = |id, build: &Build| {
+        gate::look_for_later_twins(cx, (id, build), args.jobs, |id| {
+            // A build that stays missing gets its note.
+            farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
+            cx.earlier_build(id)
+        })
+    };
     match (&args.resume, &farm) {
         (Some(name), None) => {
             let (campaign, build) = resume(cx, &state, name.as_deref())?;
-            return summary(hunt_here(cx, args, &campaign, &build)?);
+            let id = hunt_here(cx, args, &campaign, &build)?;
+            look_for_later_twins(id, &build)?;
+            return summary(id);
         }
         (Some(name), Some(farm)) => {
             if args.search.corpus.is_some() {
@@ -233,7 +242,12 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         }
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
-    let Some(named) = base else { return conclude(hunt(&goal)?, None) };
+    let Some(named) = base else {
+        let id = hunt(&goal)?;
+        look_for_later_twins(id, &build)?;
+        farm.iter().try_for_each(|farm| farm.send_comparison(&state, id))?;
+        return conclude(id, None);
+    };
     let base = match named.build(cx, &args.build, &build).context("--base") {
         Ok(base) => base,
         // The change may be the one that adds the simulation, or that mends the build.
@@ -312,11 +326,16 @@ fn submit<'a>(
     };
     let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
     let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
+    let mut has = farm.has_failures_of_copies_in(state);
     for task in &mut submission.rechecks {
         let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
-        rechecker.run_what_a_farm_lacks(&farm.url, task)?;
+        rechecker.run_what_a_farm_lacks(&mut has, task)?;
     }
     submission.shorten_samples();
+    submission.shed_rechecks(|task| {
+        let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
+        rechecker.passes(task)
+    })?;
     submission.check().map_err(anyhow::Error::msg)?;
     farm.upload_earlier_builds(cx, &submission);
     // From here on, Ctrl-C must not leave behind a campaign that nobody knows of.
@@ -324,6 +343,13 @@ fn submit<'a>(
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
     farm.remember_name(cx, &status);
+    let branch = Source::branch_of(&submission.source);
+    if branch != Source::branch_of(&status.source) {
+        note(format_args!(
+            "note: this build is of no branch, since the farm follows {branch} of another repository; \
+             if that has moved here, run `hunt --follow` again"
+        ));
+    }
     Ok((follower, status))
 }
 

@@ -63,13 +63,17 @@ fn next_parts(
 }
 
 impl Database {
-    /// Gives more jobs to the campaigns that have postponed rechecks or backlogs. Call it a few times a second.
+    /// Gives more jobs to the campaigns that have postponed rechecks or backlogs, and takes back needless
+    /// ones. Call it a few times a second.
     pub fn queue_rechecks(&self) -> Result<(), Error> {
         let query = r#"SELECT campaign, state FROM progress WHERE open = 1
                        AND state NOT LIKE '%"rechecking":0,%'"#;
         let open: Vec<(_, Json<Progress>)> = self.pool.ask(|sql| sql.rows(query, values![]))?;
         let waiting = open.iter().filter(|(_, Json(it))| it.awaits_rechecks());
-        let results = Vec::from_iter(waiting.map(|(id, Json(it))| self.queue_rechecks_of(*id, it)));
+        let results = Vec::from_iter(waiting.map(|(id, Json(it))| {
+            self.queue_rechecks_of(*id, it)?;
+            self.drop_needless_rechecks(*id, it)
+        }));
         results.into_iter().collect()
     }
 
@@ -161,6 +165,18 @@ impl Transaction<'_> {
         let error = recorded.error.or(rest.error);
         self.save_recheck(campaign, seen_in, Recheck { backlog: rest.backlog, error, ..recorded });
         self.add_rechecks(campaign, parts)
+    }
+
+    /// Adds who had verified the fix, which a result from an earlier version's spool does not say.
+    pub(super) fn with_verifier(&mut self, job: u64, recheck: Recheck) -> Result<Recheck, Error> {
+        if recheck.gone_on.is_none() || recheck.is_verified_by_user {
+            return Ok(recheck);
+        }
+        let text: String = self.sql.one("SELECT subject FROM jobs WHERE id = $1", values![job])?;
+        // One that is nested too deeply to be read has never closed a finding.
+        let Ok(task) = serde_json::from_str(&text) else { return Ok(recheck) };
+        let Recheck { is_verified_by_user, on_farm, .. } = Recheck::of(&task);
+        Ok(Recheck { is_verified_by_user, on_farm, ..recheck })
     }
 
     /// Takes the result of a recheck's job.
