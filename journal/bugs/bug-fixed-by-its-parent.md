@@ -20,7 +20,7 @@ Closing no finding across a gap would close none after a push of several commits
 
 ## Cost
 
-Across such a gap, a commit dated before its ancestor still misleads the farm, until a hunt fills the gap: `known_issue_times_order_commits_across_a_gap_in_their_ancestry`.
+Across such a gap, a commit dated before its ancestor still misleads the farm, until a hunt fills the gap: [a later fix](fixed-by-its-ancestor.md).
 
 ## Test
 

@@ -16,4 +16,4 @@ A stamp at stopping would not do: a killed farm leaves none, and a dump made aft
 `a_backup_of_a_stopped_farm_deletes_none_of_its_chunks`, `a_promoted_copy_of_a_stopped_farm_deletes_none_of_its_chunks`.
 
 ## Cost, and what is left
-A failover looks like a promoted copy, so each leaves the chunks of its day in the store. An exact copy of a stopped farm's disk, on the same port and timeline, cannot be told from a restart: `known_issue_an_exact_copy_of_a_stopped_farms_server_deletes_its_chunks`.
+A failover looks like a promoted copy, so each leaves the chunks of its day in the store. An exact copy of a stopped farm's disk, on the same port and timeline, cannot be told from a restart: see [the later fix](exact-copy-deletes-builds.md).
