@@ -20,7 +20,7 @@ In RabbitMQ such faults were 45% of the samples, and their signals' returns anot
 Packing three nodes, which is nearly all the run without faults, took 126 s of CPU before and 65 s after, once each. The kernel's share fell from 52% to 20%.
 
 That was first done in every process, which was a mistake: Node's seeds cost 1.3 times as much, and a run of ZooKeeper 1.5 times, with the same hash. So it now begins after a process's 300,000th fault.
-That run of ZooKeeper then took 7.7 s, against 9.4 s with no such copies, and packing RabbitMQ took 76 s. Node was not timed again. No test reaches that many faults.
+That run of ZooKeeper then took 7.7 s, against 9.4 s with no such copies, and packing RabbitMQ took 76 s. Node was not timed again.
 
 ## Linking less often, and more cheaply
 

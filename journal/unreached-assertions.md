@@ -22,3 +22,11 @@ with a program that holds the assertions of three workloads and runs one.
 | **The first, except that a `--first` hunt needs only one** | Chosen, as the narrowest that meets both. |
 
 So a `--first` hunt could pass with an assertion unreached. That was a false pass, and [the first rule has replaced it](bugs/kt-4-first-needs-one-assertion.md).
+
+## No rule meets both
+
+The cases `quiet-period` and `set-up-complete` ask for exit status 0. Their program declares `numbers rise` as an assertion that must be hit, and none of their runs hits it.
+So any rule that passes them passes a required assertion that was never hit. That one would even fail if it were reached, since the server repeats its numbers after a restart.
+
+Nor can a rule tell that it is another workload's. A user who meant to run `assert-and-panic` as well, and forgot its `[[client]]`, has the same files, byte for byte, and must not get a pass.
+Only the description can say which is meant. Both cases have no finding, and exit with 2 until they list the other workloads' assertions in `may_not_reach`.

@@ -12,4 +12,4 @@
 
 **Cost.** Each line of such a file is examined. That was not measured.
 
-**Test.** `a_death_that_is_logged_to_a_file_is_found_and_data_in_one_is_not`, `pythons_own_handler_hides_no_uncaught_exception`.
+**Test.** `a_death_that_is_logged_to_a_file_is_found_and_data_in_one_is_not`, `pythons_own_handler_hides_no_uncaught_exception`. For what is left, `known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself`.

@@ -17,18 +17,26 @@ pub enum Report {
         is_whole: bool,
         /// The ID of the process that ended the line, if it is whole.
         process: Option<u32>,
+        /// Whose words it seems to be.
+        origin: Origin,
     },
     /// It has looked in vain for a path that leads through a name which its root leaves out.
     LeftOut {
         /// The absolute path.
         path: String,
     },
-    /// It has read bytes that another machine sent. This is reported at most ten times a second.
-    Received,
+    /// It has read bytes that another machine sent. This is reported at most ten times a second
+    /// for answers, and as often for other input.
+    Received {
+        /// Whether they begin a reply that is not known to be an error.
+        is_answer: bool,
+    },
     /// A [spawned](crate::Spawn) command has read bytes from a socket, whichever machine sent them.
     CommandReceived {
         /// The tag that it was given.
         tag: u32,
+        /// As in [`Report::Received`].
+        is_answer: bool,
     },
     /// It has asked the tester for a choice.
     Chose,
@@ -137,6 +145,17 @@ impl LongComputation {
 
 /// Lines that start with this belong to the history.
 pub const HISTORY_PREFIX: &str = "history: ";
+
+/// What is known of where a line's words come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Origin {
+    /// Nothing.
+    Unknown,
+    /// The process has read them, from a file or the network.
+    Quoted,
+    /// They tell of a Rust panic, and a thread is panicking.
+    Panic,
+}
 
 /// Where a line was printed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -110,7 +110,8 @@ pub struct DeclaredBug {
     #[serde(default)]
     pub other_symptoms: Vec<String>,
     /// The probes that mark its cause. A failure that misses any of them is another bug's. A violation
-    /// needs at least one, which its plan reaches only with its faults, except in executables.
+    /// needs at least one, which its plan reaches only with its faults, except in executables, whose
+    /// probes are learnt from the plan if none is named.
     #[serde(default)]
     pub probes: Vec<String>,
     /// The JSON text of a shrunk plan that shows it.

@@ -83,6 +83,9 @@ pub struct Trial {
     pub served_clients: BTreeSet<u8>,
     /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
+    /// The clients, and those templates and singletons, whose late input was not all errors.
+    pub answered_clients: BTreeSet<u8>,
+    pub answered_templates: BTreeSet<String>,
     /// The families of the keys that they wrote.
     pub key_families: BTreeSet<String>,
     /// Whether a call or an assertion showed that the system serves.

@@ -62,6 +62,8 @@ pub struct Pending {
     pub composer: Composer,
     /// The words of the user's own command.
     pub visit: Vec<String>,
+    /// The machine on which that is running.
+    pub visited: Option<NodeId>,
     /// Each machine's process while it lives, for a finding to describe.
     pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
@@ -222,6 +224,7 @@ impl ProgramNode {
 
     fn run_visit(&mut self, host: &mut dyn Host) {
         let words = self.pending.borrow().visit.clone();
+        self.pending.borrow_mut().visited = Some(self.node);
         let spawn = Spawn { tag: VISIT, output: Some(Stream::Visitor) };
         self.run_beside(host, &words[0], &words[1..], spawn);
     }

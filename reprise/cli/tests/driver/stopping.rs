@@ -208,7 +208,9 @@ fn ctrl_c_ends_a_hunt_that_waits_for_another_processs_lock() {
     });
     hunt.signal(SIGINT);
     wait_until(|| hunt.0.as_mut().unwrap().try_wait().unwrap().is_some());
-    assert!(text(&hunt.finish().json(2)["error"]).contains("if it is paused"));
+    let error = hunt.finish().json(2)["error"].take();
+    assert!(text(&error).contains("if it is paused"));
+    assert!(text(&error).contains(&format!("process {} (driver-", std::process::id())), "{error}");
 }
 
 #[test]

@@ -63,3 +63,23 @@ fn a_command_sees_a_node_as_it_is_at_an_event() {
     assert_eq!(visit(event, "ls /data", 0)["output"], json!(["leads"]));
     assert!(visit(event, "psql", 2)["error"].to_string().contains("list the program in `tools`"));
 }
+
+#[test]
+fn a_command_outlasts_a_failure_and_the_end_of_its_run() {
+    for (failure, output, end) in [
+        ("echo 'panic: lost'", json!(["before", "after"]), "exited with status 0"),
+        (":", json!(["before", "after"]), "exited with status 0"),
+        ("kill -SEGV $$", json!(["before"]), "was killed"),
+    ] {
+        let args = json!(["-c", format!("sleep 1; sleep 1; {failure}; sleep 999")]);
+        let workdir =
+            system(&format!("[[node]]\nprogram = 'sh'\nargs = {args}\n"), "only_faults = []");
+        let build = run(&workdir, 0, "build")["build_id"].take();
+        let words =
+            format!("replay 1 --json --build {} --node n0 --exec-at 1 --", build.as_str().unwrap());
+        let mut command = workdir.command(&words);
+        command.args(["sh", "-c", "echo before; sleep 60; echo after"]);
+        let visit = crate::workdir::Running::start(&mut command).finish().json(0);
+        assert!(visit["output"] == output && visit["summary"].to_string().contains(end), "{visit}");
+    }
+}

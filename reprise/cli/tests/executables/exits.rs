@@ -162,3 +162,48 @@ fn pythons_own_handler_hides_no_uncaught_exception() {
         python(on_purpose, 0);
     }
 }
+
+const RUST: &str = "thread 'main' panicked at src/main.rs:2:5:\nsync failed";
+
+#[test]
+fn an_excused_failure_is_not_blamed_when_its_log_is_copied_but_is_when_it_happens_again() {
+    for (words, after_restart, status) in [
+        (RUST, "cat run.log >>all.log", 0),
+        (RUST, "cat run.log | sed 's/^/old run: /' >>all.log", 0),
+        (RUST, r#"while IFS= read -r line; do echo "$line"; done <run.log"#, 0),
+        (JAVA, "cat run.log >>all.log", 0),
+        (NODE, "tail run.log", 0),
+        (RUST, r#"cat run.log >>all.log; test -s run.log && echo "$0" >>all.log"#, 1),
+    ] {
+        let script =
+            format!(r#": >>run.log; {after_restart}; SYNC=yes exec /say "$0" 1 2>run.log"#);
+        let node = "read_only.'/say' = 'say'\n".to_owned()
+            + &machine("node", "sh", &["-c", &script, words]);
+        let replay = run(&system(&node, "\"sync_failure\""), status, "replay 1");
+        assert!(replay["stats"]["exits"].as_u64() > Some(0), "{replay}");
+    }
+}
+
+#[test]
+fn a_stored_value_may_quote_a_panic_or_an_exception() {
+    let record = json!({ "op": "put", "value": RUST }).to_string();
+    let script = r#"printf '%s\n' "$0" >>wal.log; exec sleep 999"#;
+    violation(&machine("node", "/bin/sh", &["-c", script, &record]), 0);
+    violation(&machine("node", "/bin/sh", &["-c", script, RUST]), 1);
+
+    let store = "import socket, sys, time\n\
+                 server = socket.create_server(('', 5000))\n\
+                 socket.create_connection(('127.0.0.1', 5000)).sendall(sys.argv[1].encode())\n\
+                 open('wal.log', 'ab', 0).write(server.accept()[0].recv(999) + b'\\n')\n\
+                 time.sleep(999)";
+    violation(&machine("node", PYTHON, &["-S", "-c", store, &format!("{RUST}\n{JAVA}")]), 0);
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself() {
+    let script = "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n\
+                  sys.excepthook = lambda *it: os._exit(os.write(2, b'oh dear'))\n[][0]";
+    let workdir = system(&machine("node", PYTHON, &["-S", "-c", script]), "");
+    assert!(!crate::passes(&workdir), "the hunt passed");
+}

@@ -160,4 +160,10 @@ fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
     let both = write("x") + &read("x") + &write("order:$n");
     assert!(hunt(both.clone(), 2).contains("`order*`"));
     hunt(both + &read("order:1"), 0);
+
+    let shared = write("app:acct:1") + &read("app:acct:1") + &write("app:audit:$n");
+    assert!(hunt(shared.clone(), 2).contains("`app*audit*`"));
+    hunt(shared + &read("app:audit:1"), 0);
+    let part = write("order:$n") + &write("order:$n:state") + &read("order:1:state");
+    assert!(hunt(part, 2).contains("`order*`"));
 }

@@ -120,12 +120,22 @@ fn a_probe_counts_if_the_run_fails_straight_after_it() {
 }
 
 #[test]
+fn a_declaration_with_no_probe_needs_those_that_its_plan_always_reaches() {
+    assert_eq!(ignored(&with_a_twin("[]", "0.01")), [false, true]);
+
+    let alone = with_a_twin("[]", "0.01");
+    let by_chance = "[ $(od -An -N1 -tu1 /dev/urandom) -lt 64 ]";
+    alone.write("node.sh", &alone.read("node.sh").replace("[ $1 = 1 ]", by_chance));
+    edit(&alone, "tools = [", "tools = ['/usr/bin/od', ");
+    assert_eq!(run(&alone, 0, HUNT)["findings"][0]["declared_as"], "forgets");
+}
+
+#[test]
 #[should_panic(expected = "the hunt passed")]
-fn known_issue_a_declaration_with_no_probe_excuses_a_twin() {
+fn known_issue_a_declaration_excuses_a_twin_in_programs_that_have_no_probes() {
     let hunt = with_a_twin("[]", "0.01");
-    let build = run(&hunt, 0, "build")["build_id"].take();
-    let words = format!("hunt --seeds 0..16 --jobs 1 --no-shrink --build {}", text(&build));
-    assert!(!hunt.run(&words).succeeded(), "the hunt passed");
+    hunt.write("node.sh", &hunt.read("node.sh").replace("say sometimes", ":"));
+    assert!(!crate::passes(&hunt), "the hunt passed");
 }
 
 #[test]

@@ -71,6 +71,14 @@ fn run(workdir: &Workdir, status: i32, words: &str) -> Value {
     Running::start(&mut command).finish().json(status)
 }
 
+/// Whether a short hunt passes.
+fn passes(workdir: &Workdir) -> bool {
+    let build = run(workdir, 0, "build")["build_id"].take();
+    workdir
+        .run(&format!("hunt --seeds 0..16 --jobs 1 --no-shrink --build {}", text(&build)))
+        .succeeded()
+}
+
 #[track_caller]
 fn first_finding(workdir: &Workdir, status: i32) -> Value {
     list(&run(workdir, status, "hunt --seeds 0..200 --jobs 2 --first")["findings"])[0].clone()

@@ -16,7 +16,7 @@ fn system(source: &str, argument: &str) -> Workdir {
 }
 
 /// The table reads as a system call, and a call could return to it.
-const TABLE_AFTER_A_CALL: &str = r#"
+pub const TABLE_AFTER_A_CALL: &str = r#"
     extern const volatile unsigned char holder[];
     __asm__(".pushsection .text; holder: .cfi_startproc; call 1f; .byte 0x89, 0xd0, 0x90, 0x0f, 0x05\n"
             "1: ret; .cfi_endproc; .popsection");
@@ -162,8 +162,34 @@ fn a_run_waits_for_the_computations_that_began_before_its_planned_end() {
     ending_with(&format!("for (;; usleep(1)) {count}"), 0);
 }
 
+#[test]
+#[should_panic(expected = "a computation that takes too long in main")]
+fn known_issue_a_lone_thread_that_polls_for_sigterm_is_unsupported() {
+    ending_with("signal(15, lower); while (flag);", 0);
+}
+
+#[test]
+fn a_watched_thread_passes_the_trap_of_a_waiting_loop() {
+    // Jumps lead to both sides of `pause`, so a patch has no room there.
+    let wait =
+        r#"__asm__ volatile("xor %%ecx, %%ecx; jrcxz 2f; 1: pause; 2: jrcxz 1b" ::: "rcx");"#;
+    assert_eq!(ending_with(wait, 1)["violation"]["property"], "program_hang");
+}
+
 mod slow {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "program_hang")]
+    fn known_issue_a_long_machine_of_tail_calls_is_a_hang_if_its_last_state_is_computed() {
+        let source = "
+            void step(long), done(long);
+            volatile long first, distance;
+            __attribute__((noipa)) void step(long left) { ((void (*)(long))(~first + distance * !left))(left - 1); }
+            __attribute__((noipa)) void done(long left) { for (;;) pause(); }
+            int main(void) { first = ~(long)step, distance = (long)done - (long)step, step(9000000000); }";
+        run(&system(source, ""), 0, "replay 1");
+    }
 
     #[test]
     fn a_long_machine_of_tail_calls_that_has_a_last_state_is_no_hang() {

@@ -77,6 +77,42 @@ fn a_hunt_in_which_a_program_never_stops_when_asked_is_incomplete() {
     }
 }
 
+/// A node that takes SIGTERM with this handler.
+fn stopping(keys: &str, handler: &str) -> Workdir {
+    let (workdir, script) =
+        (Workdir::new(), format!("trap '{handler}' TERM; while :; do sleep 0.05; done"));
+    let profile = "duration = '4s'\ncalm = '2s'\nonly_faults = ['terminate']\nfaults.terminate.every = '500ms'";
+    let node = format!("[[node]]\nprogram = 'sh'\nargs = {}", json!(["-c", script]));
+    workdir.write("reprise.toml", &format!("{keys}\n{node}\n[profile]\n{profile}"));
+    workdir
+}
+
+#[test]
+fn that_holds_however_soon_or_late_sigkill_follows() {
+    for keys in [
+        "kill_after = '200ms'",
+        "kill_after = '1s'",
+        "kill_after = '900s'",
+        "recover_within = '0s'",
+    ] {
+        for (handler, status) in [("sleep 9999", 2), ("exit", 0)] {
+            let hunt = run(&stopping(keys, handler), status, "hunt --seeds 0..3 --jobs 1");
+            assert_eq!(
+                hunt["error"].to_string().contains("stopped on SIGTERM"),
+                status == 2,
+                "{keys}"
+            );
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_hang_in_only_some_stops_passes_if_a_timer_runs() {
+    let workdir = stopping("", "test -e once && while :; do sleep 1; done; : >once; exit");
+    assert!(!crate::passes(&workdir), "the hunt passed");
+}
+
 /// One worker holds the queue's lock while it waits for a job. The argument says how many get one.
 const POOL: &str = "#include <pthread.h>
     #include <semaphore.h>

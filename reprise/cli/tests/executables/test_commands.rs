@@ -158,3 +158,33 @@ fn drivers_on_a_node_must_be_served_again_even_if_its_crash_cancels_the_last_com
         }
     }
 }
+
+#[test]
+fn errors_do_not_show_that_drivers_are_served_again() {
+    const SERVER: &str = r#"#include <netinet/in.h>
+        int main(int count, char **words) {
+            int listener = socket(AF_INET, SOCK_STREAM, 0), until = time(0) + atoi(words[2]);
+            setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, 4), signal(13, 1);
+            bind(listener, &(struct sockaddr_in){AF_INET, htons(5000)}, 16), listen(listener, 9);
+            for (int peer;; close(peer))
+                peer = accept(listener, 0, 0), read(peer, &count, 1), dprintf(peer, time(0) < until ? "-LOADING\n" : "+OK\n");
+        }"#;
+    for driver in ["a/parallel_driver_p", "a/singleton_driver_s"] {
+        for (seconds, status) in [(5, 0), (9999, 1)] {
+            let workdir = restarting(&[(driver, ASK)], &format!("exec /guest loads {seconds}"));
+            crate::compile_source(&workdir, SERVER, &["-w", "-o", "guest"]);
+            let symptom = run(&workdir, status, HUNT)["findings"][0]["symptom"].clone();
+            assert_eq!(symptom == "no replies", status == 1, "{driver}");
+        }
+    }
+}
+
+#[test]
+fn each_of_the_several_runs_of_a_trial_may_fork() {
+    let forks = || "#!/bin/sh\n(sleep 1); true".to_string();
+    run(
+        &with_commands([("a/parallel_driver_p", forks()), ("b/serial_driver_s", forks())]),
+        0,
+        "build",
+    );
+}

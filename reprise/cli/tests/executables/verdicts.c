@@ -52,8 +52,8 @@ static void ask(void) {
     for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {
         int connection = socket(AF_INET, SOCK_STREAM, 0);
         setsockopt(connection, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
-        char reply;
-        int is_served = !connect(connection, (void *)&server, 16) && read(connection, &reply, 1) == 1 && reply != 'E';
+        char reply[99];
+        int is_served = !connect(connection, (void *)&server, 16) && read(connection, reply, sizeof reply) > 0 && *reply != 'E';
         failures = is_served ? 0 : failures + 1;
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();
@@ -228,10 +228,10 @@ int main(int count, char **arguments) {
     setvbuf(stdout, NULL, _IOLBF, 0);
     is_restart = open("started", O_CREAT | O_EXCL, 0600) < 0;
     if (strstr(name, "server")) {
-        const char *reply = IS("server_errs_after_restart") && is_restart ? "E" : "!";
+        const char *reply = IS("server_errs_after_restart") && is_restart ? getenv("ERROR") ?: "E" : getenv("ANSWER") ?: "!";
         int is_deaf = IS("deaf_server") || IS("server_deaf_after_restart") && is_restart;
         for (int listener = listen_on(is_deaf ? 5001 : 5000), peer;; close(peer))
-            if (peer = accept(listener, NULL, NULL), getenv("REPLY")) send(peer, reply, 1, MSG_NOSIGNAL);
+            if (peer = accept(listener, NULL, NULL), getenv("REPLY")) send(peer, reply, strlen(reply), MSG_NOSIGNAL);
     }
     if (!strncmp(name, "ask", 3)) ask();
     if (IS("patient_client")) patient_client();

@@ -406,8 +406,22 @@ fn replies_to_one_client_do_not_excuse_that_another_starves() {
 }
 
 #[test]
+fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history() {
+    let replying = |before: &str, after: &str, status| {
+        let workdir = asking("server_errs_after_restart", "ask_asserts_once_served");
+        let replies = format!("env.ANSWER = '{before}'\nenv.ERROR = '{after}'\nenv.REPLY");
+        workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("env.REPLY", &replies));
+        hunt(&workdir, status)["findings"][0]["symptom"].clone()
+    };
+    assert_eq!(replying("HTTP/1.1 200 OK", "HTTP/1.1 503 No leader", 1), "no replies");
+    assert_eq!(replying("+OK", "-LOADING still", 1), "no replies");
+    replying("HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", 0);
+    replying("-NOAUTH log in", "-NOAUTH log in", 0);
+}
+
+#[test]
 #[should_panic(expected = "errors count as replies")]
-fn known_issue_a_server_that_only_gives_errors_passes_without_a_history() {
+fn known_issue_errors_in_an_unknown_protocol_pass_without_a_history() {
     let workdir = asking("server_errs_after_restart", "ask_asserts_once_served");
     let mut plan = run(&workdir, 0, "plan 0");
     plan["faults"] =
@@ -415,4 +429,35 @@ fn known_issue_a_server_that_only_gives_errors_passes_without_a_history() {
     workdir.write("plan.json", &plan.to_string());
     let replay = run(&workdir, 0, "replay plan.json");
     assert_eq!(replay["violation"]["property"], "liveness", "errors count as replies");
+}
+
+#[test]
+#[should_panic(expected = "the table was left patched")]
+fn known_issue_under_an_emulator_a_table_that_reads_as_a_system_call_gets_its_program_blamed() {
+    let workdir = system(&machine("node", &["correct"]), NO_FAULTS);
+    compile_source(
+        &workdir,
+        crate::rewriting::TABLE_AFTER_A_CALL,
+        &["-O2", "-w", "-o", "verdicts"],
+    );
+    assert_ne!(emulate(&workdir)["violation"]["kind"], "crash", "the table was left patched");
+}
+
+#[test]
+#[should_panic(expected = "inotify_init, and then SIGSEGV in main")]
+fn known_issue_a_crash_just_after_an_unrelated_refusal_is_only_unsupported() {
+    let workdir = system(&machine("node", &[]), CRASHES);
+    let source = r#"int main() { inotify_init(); if (mkdir("once", 0700)) *(volatile int *)8 = 1; pause(); }"#;
+    compile_source(&workdir, source, &["-w", "-o", "verdicts"]);
+    hunt(&workdir, 1);
+}
+
+mod slow {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "a switch of threads in a loop")]
+    fn known_issue_a_loop_with_no_room_for_a_jump_cannot_be_ended_by_another_thread() {
+        run(&system(&machine("node", &["spin_without_room"]), NO_FAULTS), 0, "replay 1");
+    }
 }

@@ -6,8 +6,13 @@
 use crate::runner::{Run, RunError};
 use crate::triage::analyse::reproduce;
 use crate::triage::failed_run::probes;
+use crate::triage::parallel::run_all;
+use crate::triage::vary::vary;
 use crate::triage::{FailureType, KnownBug, Oracle, ShrunkFailure, TriageError};
 use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan};
+
+/// So many variations of a plan show which probes its failures have in common.
+const VARIATIONS: u64 = 32;
 
 /// What becomes of a declaration on one build.
 #[derive(Debug)]
@@ -23,6 +28,7 @@ pub enum Standing {
 impl Standing {
     /// Runs a declaration's `plan`, with its faults and without. It may name no probe only for a crash,
     /// whose symptom is its place in the code, or for `executables`, which may be someone else's.
+    /// A violation of those then needs the probes that its plan's failures show to be its signs.
     pub fn of(
         oracle: &dyn Oracle,
         declared: &DeclaredBug,
@@ -72,6 +78,10 @@ impl Standing {
             }
         }
 
+        let own = &match own.is_empty() && failure.kind == FailureKind::Violation {
+            true => signs(oracle, &plan, is_its)?,
+            false => own.clone(),
+        };
         let known = declared.symptoms().map(|symptom| {
             let shown = Some(&failure).filter(|it| it.symptom == *symptom);
             let failure_type =
@@ -99,6 +109,27 @@ impl Standing {
             minimal: false,
         }))
     }
+}
+
+/// The probes that a plan and its variations reach whenever they fail, and that it does not reach
+/// without its faults.
+fn signs(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    is_its: impl Fn(&Run) -> bool,
+) -> Result<Vec<String>, TriageError> {
+    let catalog = oracle.catalog();
+    if catalog.probes.is_empty() || plan.faults.is_empty() {
+        return Ok(Vec::new());
+    }
+    let usual = probes(catalog, &oracle.run(&Plan { faults: Vec::new(), ..plan.clone() })?);
+    let of = |run: &Run| is_its(run).then(|| &probes(catalog, run) - &usual);
+    let first = of(&oracle.run(plan)?);
+    let count = if first.as_ref().is_some_and(|it| it.is_empty()) { 0 } else { VARIATIONS };
+    let varied = |number| vary(plan, catalog, number);
+    let runs = run_all(oracle, &Vec::from_iter((0..count).map(varied)))?.runs;
+    let common = runs.iter().flatten().filter_map(of).chain(first).reduce(|a, b| &a & &b);
+    Ok(common.into_iter().flatten().collect())
 }
 
 /// The plan, made to go past the other declared bugs.

@@ -20,6 +20,8 @@ mod passing;
 mod paths;
 mod permissions;
 mod poll;
+mod quotations;
+mod replies;
 mod root_file;
 mod sdk;
 mod shared_mappings;
@@ -126,8 +128,8 @@ pub(crate) struct Io {
     /// The source and destination of each connection within the node, by their ports, until it arrives.
     local_routes: BTreeMap<[u16; 2], [IpAddr; 2]>,
     ports_assigned: u16,
-    /// When input from another machine may next be reported.
-    next_report_of_input: u64,
+    /// When input from another machine may next be reported, if it is no answer and if it is one.
+    next_report_of_input: [u64; 2],
     /// By port, the latest connection to enter TIME_WAIT, and when that ends.
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
@@ -137,6 +139,7 @@ pub(crate) struct Io {
     lines: [Vec<u8>; 6],
     lines_begun_by: [Option<crate::kernel::ProcessId>; 6],
     sdk: sdk::SdkOutput,
+    quotations: quotations::Quotations,
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.
@@ -174,7 +177,7 @@ impl Io {
             listeners: BTreeMap::new(),
             local_routes: BTreeMap::new(),
             ports_assigned: 0,
-            next_report_of_input: 0,
+            next_report_of_input: [0; 2],
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),
@@ -182,6 +185,7 @@ impl Io {
             lines: Default::default(),
             lines_begun_by: Default::default(),
             sdk: Default::default(),
+            quotations: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,
             syncs: Slab::default(),

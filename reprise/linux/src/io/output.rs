@@ -2,7 +2,7 @@
 
 use super::{Kind, ObjectId};
 use crate::kernel::{ProcessId, Running};
-use crate::{HISTORY_PREFIX, Report, Stream};
+use crate::{HISTORY_PREFIX, Origin, Report, Stream};
 
 /// A longer line is cut in pieces, unless it belongs to a history.
 const LINE_BYTES_MAX: usize = 1 << 20;
@@ -21,7 +21,7 @@ fn text_of(line: &[u8]) -> String {
     text
 }
 
-fn is_named_like_log(path: &str) -> bool {
+pub(super) fn is_named_like_log(path: &str) -> bool {
     let has =
         |word: &[u8]| path.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word));
     ["log", "err", "crash", ".out", ".txt"].iter().any(|it| has(it.as_bytes()))
@@ -104,16 +104,27 @@ impl Running<'_> {
         line.clear();
         let process = is_whole.then(|| self.process().pid);
         if matches!(stream, Stream::Sdk | Stream::Captured | Stream::Visitor) {
-            return self.host.emit(&Report::Line { stream, text, is_whole, process });
+            let origin = Origin::Unknown;
+            return self.host.emit(&Report::Line { stream, text, is_whole, process, origin });
         }
         self.machine().printed(&text, crate::readable_line);
-        let is_panic = crate::is_rust_panic(&text);
+        let panicking = crate::is_rust_panic(&text).then(|| self.panicking_stack()).flatten();
         let is_traceback = is_whole && text.ends_with("Traceback (most recent call last):");
-        self.host.emit(&Report::Line { stream, text, is_whole, process });
-        if is_panic && let Some(stack) = self.kernel.panicking_stack() {
+        let traceback = is_traceback.then(|| self.judge_traceback()).flatten();
+        let origin = if panicking.is_some() {
+            Origin::Panic
+        } else if traceback != Some(Report::Uncaught)
+            && self.io.quotations.is_quoted_by(self.process().pid, &text)
+        {
+            Origin::Quoted
+        } else {
+            Origin::Unknown
+        };
+        self.host.emit(&Report::Line { stream, text, is_whole, process, origin });
+        if let Some(stack) = panicking {
             self.host.emit(&Report::Panicked { stack });
         }
-        if is_traceback && let Some(report) = self.judge_traceback() {
+        if let Some(report) = traceback {
             self.host.emit(&report);
         }
     }

@@ -1,6 +1,7 @@
 //! TCP sockets, on the simulator's connections.
 
 use super::addresses::{Address, Route, on_network_of};
+use super::replies::Reply;
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
@@ -25,6 +26,9 @@ pub(super) struct Connection {
     is_accepted: bool,
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
+    reply: Reply,
+    /// The tag of the command that last read from it.
+    reader: Option<u32>,
 }
 
 impl Connection {
@@ -36,6 +40,8 @@ impl Connection {
             input_shut: false,
             is_accepted: !is_connecting,
             holds_port,
+            reply: Reply::default(),
+            reader: None,
         }
     }
 }
@@ -263,8 +269,10 @@ impl Running<'_> {
         let result = machine.receive(socket, bytes, peeks);
         bytes.truncate(result.unwrap_or(0));
         if !bytes.is_empty() {
-            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-            self.report_input(from);
+            let now = self.clock.monotonic;
+            self.connection(id).reader = self.own_spawn().map(|it| it.tag);
+            let is_answer = !peeks && self.connection(id).reply.read(bytes, now);
+            self.report_input_of(id, is_answer);
         }
         match result {
             Ok(_) => Ok(()),
@@ -279,8 +287,23 @@ impl Running<'_> {
         }
     }
 
+    fn report_input_of(&mut self, id: ObjectId, is_answer: bool) {
+        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+        let reader = self.connection(id).reader;
+        self.report_input(from, reader, is_answer);
+    }
+
+    /// Called when an object is written to or closed.
+    pub(super) fn end_reply(&mut self, id: ObjectId) {
+        let now = self.clock.monotonic;
+        if matches!(self.io.kind(id), Kind::Tcp(_)) && self.connection(id).reply.end_at(now) {
+            self.report_input_of(id, true);
+        }
+    }
+
     pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let socket = self.connection(id).socket;
+        self.end_reply(id);
         match self.machine().send(socket, bytes) {
             Ok(count) => Ok(count),
             Err(SocketError::WouldBlock) => Err(EAGAIN),

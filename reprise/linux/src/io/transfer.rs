@@ -232,7 +232,8 @@ impl Running<'_> {
             Kind::Udp(inbox) => {
                 let from = inbox.next_sender();
                 self.read_datagram(id, most, peeks, bytes)?;
-                self.report_input(from);
+                let reader = self.own_spawn().map(|it| it.tag);
+                self.report_input(from, reader, !super::replies::is_error(bytes));
             }
             Kind::Tcp(_) if most == 0 => {}
             // Unlike `read`, `recvmsg` always has a flag, and takes objects even with no room for bytes.
@@ -245,20 +246,26 @@ impl Running<'_> {
             Kind::Unconnected | Kind::Listener(_) => return Err(ENOTCONN),
             Kind::Epoll(_) | Kind::Ring(_) => return Err(EINVAL),
         }
+        self.note_read(id, bytes);
         Ok(())
     }
 
     /// Tells the checks that something has come from an address, if that is another machine's.
-    pub(super) fn report_input(&mut self, from: Option<SocketAddr>) {
+    pub(super) fn report_input(
+        &mut self,
+        from: Option<SocketAddr>,
+        reader: Option<u32>,
+        is_answer: bool,
+    ) {
         const INTERVAL: u64 = 100_000_000;
-        if let Some(spawn) = from.and(self.own_spawn()) {
-            self.host.emit(&crate::Report::CommandReceived { tag: spawn.tag });
+        if let Some(tag) = from.and(reader) {
+            self.host.emit(&crate::Report::CommandReceived { tag, is_answer });
         }
-        if self.clock.monotonic >= self.io.next_report_of_input
+        if self.clock.monotonic >= self.io.next_report_of_input[usize::from(is_answer)]
             && from.is_some_and(|from| self.machine_at(from.ip()) != Some(self.node))
         {
-            self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
-            self.host.emit(&crate::Report::Received);
+            self.io.next_report_of_input[usize::from(is_answer)] = self.clock.monotonic + INTERVAL;
+            self.host.emit(&crate::Report::Received { is_answer });
         }
     }
 

@@ -28,7 +28,13 @@ impl Running<'_> {
                 self.hash(xxhash_rust::xxh3::xxh3_64(&bytes));
                 let text = String::from_utf8_lossy(&bytes).into_owned();
                 let (stream, process) = (Stream::Sdk, Some(self.process().pid));
-                self.host.emit(&Report::Line { stream, text, is_whole: true, process });
+                self.host.emit(&Report::Line {
+                    stream,
+                    text,
+                    is_whole: true,
+                    process,
+                    origin: crate::Origin::Unknown,
+                });
             }
             STOP_FAULTS => return self.stop_faults(first),
             _ => return fail(ENOSYS),

@@ -113,6 +113,23 @@ impl Program {
         faults: Value,
         is_traced: bool,
     ) -> Run {
+        self.watch::<NODES>(argument, luck, faults, &mut Tracer(is_traced))
+    }
+
+    /// What a guided search is told that a run has cost.
+    pub fn steps(&self, argument: &str) -> u64 {
+        let mut steps = Steps(0);
+        self.watch::<1>(argument, 1, json!([]), &mut steps);
+        steps.0
+    }
+
+    fn watch<const NODES: u8>(
+        &self,
+        argument: &str,
+        luck: u64,
+        faults: Value,
+        watcher: &mut (impl reprise::Watcher + Send),
+    ) -> Run {
         let plan = json!({
             "luck": luck.to_string(), "calm_at": "8s", "calm_for": "2s", "faults": faults,
             "workload": {
@@ -130,10 +147,8 @@ impl Program {
         // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
         let simulate = || {
             STARTS.set(Some((self.image.clone(), command)));
-            let outcome = reprise::run::<Lab<NODES>>(
-                &Plan::from_json(&plan.to_string()).unwrap(),
-                &mut Tracer(is_traced),
-            );
+            let outcome =
+                reprise::run::<Lab<NODES>>(&Plan::from_json(&plan.to_string()).unwrap(), watcher);
             let (mut lines, mut reports) = (Vec::new(), Vec::new());
             for report in REPORTS.take() {
                 match report {
@@ -166,6 +181,18 @@ fn install_for_real(directory: &Path) -> std::io::Result<()> {
     std::fs::set_permissions(&first, PermissionsExt::from_mode(0o640))?;
     others.iter().try_for_each(|it| std::fs::hard_link(&first, it))?;
     std::os::unix::fs::symlink("etc", directory.join("link"))
+}
+
+struct Steps(u64);
+
+impl reprise::Watcher for Steps {
+    fn wants_samples(&self) -> bool {
+        true
+    }
+
+    fn computed(&mut self, steps: u64) {
+        self.0 += steps;
+    }
 }
 
 struct Tracer(bool);
@@ -219,7 +246,7 @@ impl<const NODES: u8> System for Lab<NODES> {
         let Some(report) = event.downcast_ref::<Report>() else { return Ok(()) };
         REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
         match report {
-            Report::Line { .. } | Report::Received | Report::ChildCrashed { .. } => Ok(()),
+            Report::Line { .. } | Report::Received { .. } | Report::ChildCrashed { .. } => Ok(()),
             _ => Err(Violation::new("ended", "ended", "The program ended.")),
         }
     }

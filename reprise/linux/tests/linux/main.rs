@@ -1,5 +1,6 @@
 //! Real programs, compiled here and run in the simulator.
 
+mod computing;
 mod conformance;
 mod failures;
 mod full_disks;

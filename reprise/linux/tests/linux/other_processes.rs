@@ -63,3 +63,14 @@ fn a_child_of_vfork_shares_all_memory() {
 fn known_issue_a_child_of_vfork_shares_all_memory_with_several_threads() {
     agrees("shared_by_vfork_among_threads");
 }
+
+#[test]
+fn a_child_of_vfork_never_changes_only_the_start_of_its_parents_heap() {
+    agrees("heap_after_vfork");
+}
+
+#[test]
+#[should_panic(expected = "it differs from Linux")]
+fn known_issue_a_udp_socket_that_is_connected_over_ipv6_can_send_over_ipv4() {
+    agrees("both_families");
+}

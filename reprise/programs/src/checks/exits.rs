@@ -14,7 +14,7 @@ use crate::finally::{self, FINAL_CHECK};
 use crate::loaded::loaded;
 use crate::pack::trial;
 use reprise::{Inspector, NodeId, Setup, Span, Violation};
-use reprise_linux::{Report, Stack, readable_line};
+use reprise_linux::{Origin, Report, Stack, readable_line};
 
 pub const CLIENT_EXIT: (&str, &str) = ("client_exit", "No client program exits with an error.");
 
@@ -74,18 +74,24 @@ impl Exits {
         self.failed_start.take_if(|failure| failure.nodes == [node]);
     }
 
-    pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
+    pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
         trial::note(|trial| {
             let line = readable_line(line);
             trial.usual_errors.extend(is_error(&line).then(|| shape(&line)));
         });
         self.is_last_line_filed = false;
-        self.printed.read_line(world, node, line);
+        self.printed.read_line(world, node, line, origin);
     }
 
-    pub fn read_line_of_file(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
+    pub fn read_line_of_file(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        line: &str,
+        origin: Origin,
+    ) {
         self.is_last_line_filed = true;
-        self.filed.read_line(world, node, line);
+        self.filed.read_line(world, node, line, origin);
     }
 
     /// Reports a panic or an exception. If it `may_wait`, it does so until all the lines have come.
@@ -214,7 +220,7 @@ impl Exits {
                 (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
             }
             Report::Line { .. }
-            | Report::Received
+            | Report::Received { .. }
             | Report::CommandReceived { .. }
             | Report::Chose
             | Report::LeftOut { .. }

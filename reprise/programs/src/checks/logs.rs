@@ -5,7 +5,7 @@ use super::logged::{Logged, Traces};
 use super::{exceptions, panics, violation_on};
 use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Span, Violation};
-use reprise_linux::{Report, readable_line};
+use reprise_linux::{Origin, Report, readable_line};
 use reprise_plan::Catalog;
 use std::collections::BTreeMap;
 
@@ -43,6 +43,8 @@ struct Watched {
     /// The arguments of the Python that printed its latest traceback, if the script had ended.
     ended_script: Option<Vec<String>>,
     traces: Traces,
+    /// Its last line, if that was left out as a quotation.
+    quoted: Option<String>,
 }
 
 impl Logs {
@@ -72,10 +74,28 @@ impl Logs {
         self.machines[node.index()].printed_at
     }
 
-    pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str) {
+    /// A quotation in a file is data, or was judged when it was first written. One that is printed
+    /// may be all that shows of a failure, unless an earlier process had an excuse for that.
+    pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
+        let quoted = self.machines[node.index()].quoted.take();
+        if origin == Origin::Quoted
+            && (self.is_in_files || excuses::met_disk_error(world, node, Span::ZERO))
+        {
+            self.machines[node.index()].quoted = Some(line.into());
+            return;
+        }
+        // Its own trace may begin just as one that it has read.
+        if let Some(first) = quoted.filter(|_| line.starts_with([' ', '\t'])) {
+            self.read_own_line(world, node, &first, Origin::Unknown);
+        }
+        self.read_own_line(world, node, line, origin);
+    }
+
+    fn read_own_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
+        let may_be_data = self.is_in_files && origin != Origin::Panic;
         let earlier = &self.machines[node.index()].last_lines;
         if self.panic.is_none()
-            && let Some((symptom, line)) = panics::shown_by(earlier, line, self.is_in_files)
+            && let Some((symptom, line)) = panics::shown_by(earlier, line, may_be_data)
             && !self.met_disk_error(world, node)
         {
             let summary = format!("{node} panicked: {}", readable_line(line));

@@ -1,24 +1,38 @@
 //! Reads what Rust and Go print about a panic.
 
-use super::wording::shape;
+use super::wording::{is_error, shape};
 
-/// The symptom and the first line of a panic, if this line shows one. A file may hold data that reads
-/// like Go's first line, so there the stacks must follow.
+/// The symptom and the first line of a panic, if this line shows one. Where it may be data,
+/// Go's stacks must follow on lines of their own, and Rust's words must be what a logger says.
 pub fn shown_by<'a>(
     earlier: &'a [String],
     line: &'a str,
-    is_in_file: bool,
+    may_be_data: bool,
 ) -> Option<(String, &'a str)> {
-    let is_enough = !is_in_file || reprise_linux::is_rust_panic(line);
+    let is_said = || !may_be_data || is_message(line);
     let first_line = |it: &str| {
         it.strip_prefix("fatal error: ")
             .map(shape)
-            .or_else(|| panic_symptom(it).filter(|_| is_in_file))
+            .or_else(|| panic_symptom(it).filter(|_| may_be_data))
     };
     before_stacks(earlier, line, first_line).or_else(|| {
+        let is_enough = !may_be_data || reprise_linux::is_rust_panic(line);
         let symptom = is_enough.then(|| panic_symptom(line)).flatten();
-        symptom.or_else(|| recovered_panic_symptom(earlier, line)).zip(Some(line))
+        let symptom = symptom.or_else(|| recovered_panic_symptom(earlier, line));
+        symptom.filter(|_| is_said()).zip(Some(line))
     })
+}
+
+/// Whether a line's mention of a panic has no words before it, or has a logger's level of trouble.
+fn is_message(line: &str) -> bool {
+    const STARTS: [&str; 4] = ["thread '", "panic", "goroutine ", "runtime.gopanic"];
+    let is_trouble = |it: &str| is_error(it) || it.contains("WARN");
+    if let Ok(serde_json::Value::Object(fields)) = serde_json::from_str(line) {
+        let is_level = |name: &str| ["level", "lvl", "severity"].iter().any(|it| name.contains(it));
+        return fields.keys().any(|name| is_level(&name.to_lowercase()));
+    }
+    let before = &line[..STARTS.iter().filter_map(|it| line.find(it)).min().unwrap_or_default()];
+    shape(before).is_empty() || is_trouble(&before.replace('[', " ["))
 }
 
 /// What a line says of a panic, if it is the first of one: Rust's place, or Go's message.
@@ -87,7 +101,25 @@ fn recovered_panic_symptom(earlier: &[String], line: &str) -> Option<String> {
 
 #[cfg(test)]
 mod tests {
-    use super::{panic_symptom, recovered_panic_symptom};
+    use super::{panic_symptom, recovered_panic_symptom, shown_by};
+
+    #[test]
+    fn among_data_a_panic_counts_only_as_a_loggers_message() {
+        let rust = "thread 'main' panicked at src/main.rs:2:5:";
+        for words in [rust, r"panic: no\ngoroutine 1 [running]:"] {
+            for (form, counts) in [
+                ("@", true),
+                ("2025-01-01T00:00:07Z @", true),
+                ("[00:00:07][app][ERROR] worker: @", true),
+                (r#"{"fields":{"message":"@"},"level":"ERROR"}"#, true),
+                (r#"{"op":"put","value":"ERROR @"}"#, false),
+                ("put job:7 @", false),
+            ] {
+                let line = form.replace('@', words);
+                assert_eq!(shown_by(&[], &line, true).is_some(), counts, "{line}");
+            }
+        }
+    }
 
     #[test]
     fn a_panic_is_known_by_its_place_in_rust_and_by_its_message_in_go() {

@@ -18,7 +18,7 @@ pub struct Stops {
 }
 
 pub fn look_every() -> Span {
-    (loaded().description.kill_after / LOOKS).max(Span::millis(100))
+    (loaded().description.kill_after / LOOKS).max(Span::micros(1))
 }
 
 impl Stops {

@@ -62,7 +62,9 @@ impl Programs {
     }
 
     pub(super) fn time_for_stops(&mut self, world: &dyn Inspector) -> Option<Span> {
-        let has_time = world.now() < self.liveness.calm_at + loaded().description.recover_within;
+        let description = &loaded().description;
+        let patience = description.recover_within.max(description.kill_after * 2);
+        let has_time = world.now() < self.liveness.calm_at + patience;
         (has_time && self.is_live && self.pending.borrow().stops.is_undecided())
             .then(stops::look_every)
     }

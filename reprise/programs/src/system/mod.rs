@@ -2,6 +2,7 @@
 
 mod calm;
 mod reports;
+mod visit;
 
 use crate::checks::computations::Computations;
 use crate::checks::exits::Exits;
@@ -24,7 +25,6 @@ use reprise::{
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
 use reprise_linux::Report;
-use reprise_plan::Visit;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -50,8 +50,7 @@ pub struct Programs {
     settings: BTreeMap<String, u64>,
     log_lines: u64,
     left_out: LeftOut,
-    /// What the user's own command has printed.
-    visit_output: Vec<String>,
+    visit: visit::Visit,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
     tools: steps::Tools,
@@ -145,7 +144,7 @@ impl System for Programs {
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             left_out: LeftOut::default(),
-            visit_output: Vec::new(),
+            visit: visit::Visit::default(),
             is_from_tool: false,
             tools: steps::Tools::default(),
             redis,
@@ -230,9 +229,9 @@ impl System for Programs {
             self.liveness.driving_template = composer.endless_template();
             if self.liveness.driving_template.is_none() {
                 // Another run may lose its last command, and then its drivers go on.
-                let is_served = self.liveness.command_received > Some(clients.now() / 2);
-                let served = composer.repeated_template().filter(|_| is_served);
-                trial::note(|trial| trial.served_templates.extend(served.map(String::from)));
+                if let Some(template) = composer.repeated_template() {
+                    self.liveness.note_template(template, clients.now() / 2);
+                }
                 composer.phase = Phase::Resting;
                 self.is_live = true;
             }
@@ -251,6 +250,9 @@ impl System for Programs {
     }
 
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
+        if self.pending.borrow().visited.is_some() {
+            return self.visit.more_time();
+        }
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending {
             None
@@ -266,12 +268,12 @@ impl System for Programs {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        if let Some(visited) = self.pending.borrow().visited.filter(|_| !visit::halts(&seen)) {
+            return if self.is_from_tool { Ok(()) } else { self.visit.observe(visited, seen) };
+        }
         let checked = self.check(world, seen);
         self.release_those_who_wait();
         let Err(violation) = checked else { return Ok(()) };
-        if violation.symptom == Visit::ENDED {
-            return Err(violation);
-        }
         // What has gone wrong already is a bug, even if the run cannot be finished.
         bug_first(Err(violation), || self.check_so_far(world))
             .map_err(|violation| self.with_caveats(world, violation))
@@ -287,6 +289,10 @@ impl System for Programs {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        if self.pending.borrow().visited.is_some() {
+            let summary = "The command outlasted the run by `finish_within`.";
+            return Err(Violation::new(Violation::UNSUPPORTED, "unfinished command", summary));
+        }
         self.coverage
             .extend(self.tools.statistics(world).chain(keys::statistics(self.history.history())));
         self.coverage.append(&mut self.pending.borrow_mut().stops.statistics);

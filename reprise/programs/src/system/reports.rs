@@ -12,16 +12,13 @@ use crate::pack::trial;
 use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
 use reprise::{Inspector, NodeId, Observation, Violation};
-use reprise_linux::{HISTORY_PREFIX, LongComputation, Report, Stream};
-use reprise_plan::{Catalog, FaultKind, Visit};
+use reprise_linux::{HISTORY_PREFIX, LongComputation, Origin, Report, Stream};
+use reprise_plan::{Catalog, FaultKind};
 
 fn counts_in_encore(report: &Report) -> bool {
     matches!(
         report,
-        Report::CommandReceived { .. }
-            | Report::CommandEnded { .. }
-            | Report::Unsupported { .. }
-            | Report::Line { stream: Stream::Visitor, .. }
+        Report::CommandReceived { .. } | Report::CommandEnded { .. } | Report::Unsupported { .. }
     )
 }
 
@@ -91,15 +88,6 @@ impl Programs {
                     }
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::Visitor, text, .. }) => {
-                    self.visit_output.push(text.clone());
-                    Ok(())
-                }
-                Some(&Report::CommandEnded { tag: VISIT, code }) => {
-                    let summary = format!("The command on {node} exited with status {code}.");
-                    let ended = Violation::new(Violation::UNSUPPORTED, Visit::ENDED, summary);
-                    Err(Violation { evidence: std::mem::take(&mut self.visit_output), ..ended })
-                }
                 Some(&Report::CommandEnded { tag: GUEST, code }) => {
                     let guest = &mut self.pending.borrow_mut().guest;
                     guest.iter_mut().for_each(|it| it.has_succeeded = Some(code == 0));
@@ -123,10 +111,10 @@ impl Programs {
                     trial::note(|trial| trial.chose = true);
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::File, text, .. })
+                Some(Report::Line { stream: Stream::File, text, origin, .. })
                     if !assertions::is_record(text) =>
                 {
-                    self.exits.read_line_of_file(world, node, text);
+                    self.exits.read_line_of_file(world, node, text, *origin);
                     Ok(())
                 }
                 // One thread may end the process while another is half way through a line. What is
@@ -143,8 +131,8 @@ impl Programs {
                     self.readiness.read_line(node, text);
                     self.read_assertion(world, node, text, *is_whole)
                 }
-                Some(Report::Line { text, process, .. }) => {
-                    self.read_line(world, node, *process, text)
+                Some(Report::Line { text, process, origin, .. }) => {
+                    self.read_line(world, node, *process, text, *origin)
                 }
                 Some(Report::Exited { code: 0, .. })
                     if is_client(node) && composer::has_commands(node) =>
@@ -163,19 +151,19 @@ impl Programs {
                     self.pending.borrow_mut().finished.insert(node);
                     self.exits.check(world, node, report)
                 }
-                Some(&Report::CommandReceived { tag }) => {
+                Some(&Report::CommandReceived { tag, is_answer }) => {
                     match tag {
                         GUEST => self.tools.note_input(world),
                         STATUS | READY_CHECK | VISIT => {}
-                        _ => self.liveness.command_received = Some(world.now()),
+                        _ => self.liveness.note_input_of_command(world.now(), is_answer),
                     }
                     Ok(())
                 }
-                Some(Report::Received) => {
+                Some(&Report::Received { is_answer }) => {
                     if self.is_from_tool {
                         self.tools.note_input(world);
                     }
-                    self.liveness.received.insert(node, world.now());
+                    self.liveness.note_input(node, world.now(), is_answer);
                     Ok(())
                 }
                 Some(report) => self.exits.check(world, node, report),
@@ -234,6 +222,7 @@ impl Programs {
         node: NodeId,
         process: Option<u32>,
         text: &str,
+        origin: Origin,
     ) -> Result<(), Violation> {
         self.readiness.read_line(node, text);
         if let Some(entry) = text.strip_prefix(HISTORY_PREFIX) {
@@ -258,7 +247,7 @@ impl Programs {
             if !is_client(node) {
                 self.pending.borrow_mut().roles.read_log(node, text);
             }
-            self.exits.read_line(world, node, text);
+            self.exits.read_line(world, node, text, origin);
         }
         Ok(())
     }

@@ -397,3 +397,13 @@ impl Watcher for Extractor<'_> {
         self.note_role_changes(&before, conditions);
     }
 }
+
+#[test]
+fn what_executables_compute_adds_to_the_cost_of_a_run() {
+    let plan = r#"{"luck": "0", "calm_at": "1s", "calm_for": "1s", "faults": [], "workload": {"clients": 1,
+        "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0}}"#;
+    let (plan, catalog, mut nobody) = (Plan::from_json(plan).unwrap(), Catalog::default(), ());
+    let mut extractor = Extractor::new(&mut nobody, &catalog, &[], &plan, Span::ZERO);
+    (0..3).for_each(|_| extractor.computed(STEPS_PER_EVENT));
+    assert_eq!(extractor.cost(), 3);
+}

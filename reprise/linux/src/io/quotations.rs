@@ -1,0 +1,75 @@
+//! Tells the lines that a process only passes on from its own words.
+//!
+//! A copy of a log, or a stored value, may tell of a panic that is long past or someone else's.
+
+use super::output::is_named_like_log;
+use super::{Kind, ObjectId};
+use crate::kernel::Running;
+use std::collections::{BTreeMap, BTreeSet};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Other input than a log's is remembered only if it has one of these.
+const SIGNS: [&str; 4] = ["panic", "xception", "Traceback", "atal error"];
+/// So many words may be put before a line that is passed on, such as a time or a key.
+const PREFIX_WORDS_MAX: usize = 8;
+const LINE_BYTES_MAX: usize = 1 << 14;
+const LINES_MAX: usize = 1 << 20;
+
+#[derive(Default)]
+pub(super) struct Quotations {
+    /// The hash of each line, with the ID of each process that has read it.
+    read: BTreeSet<(u64, u32)>,
+    /// What has been read of each object's present line.
+    unfinished: BTreeMap<ObjectId, Vec<u8>>,
+}
+
+impl Quotations {
+    fn note(&mut self, pid: u32, source: ObjectId, bytes: &[u8], is_pipe: bool) {
+        let mut text = self.unfinished.remove(&source).unwrap_or_default();
+        text.extend(bytes);
+        let lines = text.split(|byte| b"\n\r\0".contains(byte));
+        for line in lines.clone().filter(|it| !it.is_empty()) {
+            // What comes through a pipe is usually being said for the first time.
+            if self.read.len() < LINES_MAX && (!is_pipe || self.has(line, 0, u32::MAX)) {
+                self.read.insert((xxh3_64(line), pid));
+            }
+        }
+        let last = lines.clone().next_back().filter(|it| (1..LINE_BYTES_MAX).contains(&it.len()));
+        self.unfinished.extend(last.map(|it| (source, it.into())));
+    }
+
+    /// Whether a process with an ID between these has read the line, perhaps without its first words.
+    fn has(&self, line: &[u8], first: u32, last: u32) -> bool {
+        let starts = memchr::memchr2_iter(b' ', b'\t', line).take(PREFIX_WORDS_MAX);
+        let mut hashes = starts.map(|it| it + 1).chain([0]).map(|it| xxh3_64(&line[it..]));
+        !self.read.is_empty()
+            && hashes.any(|hash| self.read.range((hash, first)..=(hash, last)).next().is_some())
+    }
+
+    pub fn is_quoted_by(&self, pid: u32, line: &str) -> bool {
+        self.has(line.trim_end_matches('\r').as_bytes(), pid, pid)
+    }
+
+    pub fn close(&mut self, source: ObjectId) {
+        self.unfinished.remove(&source);
+    }
+}
+
+impl Running<'_> {
+    pub(super) fn note_read(&mut self, id: ObjectId, bytes: &[u8]) {
+        let has_sign =
+            || SIGNS.iter().any(|it| memchr::memmem::find(bytes, it.as_bytes()).is_some());
+        let (pid, io) = (self.process().pid, &mut self.kernel.io);
+        let may_be_quoted = match &io.objects[id].kind {
+            Kind::File(file) => !bytes.contains(&0) && is_named_like_log(&file.path) || has_sign(),
+            Kind::Tcp(_) | Kind::Udp(_) => has_sign(),
+            Kind::Channel(_) => !io.quotations.read.is_empty() && !bytes.contains(&0),
+            _ => false,
+        };
+        if may_be_quoted {
+            io.quotations.note(pid, id, bytes, io.is_channel(id));
+        } else {
+            io.quotations.close(id);
+        }
+    }
+}
