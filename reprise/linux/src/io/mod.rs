@@ -130,6 +130,8 @@ pub(crate) struct Io {
     ports_assigned: u16,
     /// When input from another machine may next be reported, if it is no answer and if it is one.
     next_report_of_input: [u64; 2],
+    /// The start of the latest reply that was an error.
+    last_error: Vec<u8>,
     /// By port, the latest connection to enter TIME_WAIT, and when that ends.
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
@@ -178,6 +180,7 @@ impl Io {
             local_routes: BTreeMap::new(),
             ports_assigned: 0,
             next_report_of_input: [0; 2],
+            last_error: Vec::new(),
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),

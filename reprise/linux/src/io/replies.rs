@@ -15,26 +15,35 @@ pub(super) struct Reply {
 
 impl Reply {
     /// Takes further bytes, and says whether they show that a reply has come which is no error.
-    pub fn read(&mut self, bytes: &[u8], now: u64) -> bool {
-        let was_answer = now > self.began_at + REPLY_TAKES && self.end();
+    /// A short one may be the first piece of an error, so it is judged only once it is over.
+    pub fn read(&mut self, bytes: &[u8], now: u64, last_error: &mut Vec<u8>) -> bool {
+        let was_answer = now > self.began_at + REPLY_TAKES && self.end(last_error);
         if self.length == 0 {
             self.began_at = now;
         }
         let count = bytes.len().min(START_BYTES - self.length);
         self.start[self.length..][..count].copy_from_slice(&bytes[..count]);
         self.length += count;
-        was_answer || count > 0 && self.length == START_BYTES && !is_error(&self.start)
+        was_answer | (count > 0 && self.length == START_BYTES && self.is_answer(last_error))
     }
 
-    /// The same for a short reply, which until now might have been the first piece of an error.
-    /// An old one is no sign of life by itself, so that waits for the next input.
-    pub fn end_at(&mut self, now: u64) -> bool {
-        now <= self.began_at + REPLY_TAKES && self.end()
+    /// The same when no more can follow. An old reply is no sign of life, so it waits for input.
+    pub fn end_at(&mut self, now: u64, last_error: &mut Vec<u8>) -> bool {
+        now <= self.began_at + REPLY_TAKES && self.end(last_error)
     }
 
-    fn end(&mut self) -> bool {
-        let Reply { start, length, .. } = std::mem::take(self);
-        (1..START_BYTES).contains(&length) && !is_error(&start[..length])
+    fn end(&mut self, last_error: &mut Vec<u8>) -> bool {
+        let ended = std::mem::take(self);
+        ended.length < START_BYTES && ended.is_answer(last_error)
+    }
+
+    /// A client may leave with only a piece of the error that it has had before.
+    fn is_answer(&self, last_error: &mut Vec<u8>) -> bool {
+        let start = &self.start[..self.length];
+        if is_error(start) {
+            start.clone_into(last_error);
+        }
+        !last_error.starts_with(start)
     }
 }
 
@@ -60,8 +69,9 @@ pub(super) fn is_error(reply: &[u8]) -> bool {
 #[test]
 fn an_error_is_known_however_it_is_cut_into_reads() {
     let answers = |reply: &[u8], size| {
-        let mut state = Reply::default();
-        reply.chunks(size).filter(|piece| state.read(piece, 0)).count() + usize::from(state.end())
+        let (mut state, last) = (Reply::default(), &mut Vec::new());
+        reply.chunks(size).filter(|piece| state.read(piece, 0, last)).count()
+            + usize::from(state.end(last))
     };
     for (error, answer) in [
         (&b"HTTP/1.1 503 Unavailable\r\n\r\nlater"[..], &b"HTTP/1.1 404 Not Found\r\n\r\n"[..]),

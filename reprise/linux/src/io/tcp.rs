@@ -271,7 +271,8 @@ impl Running<'_> {
         if !bytes.is_empty() {
             let now = self.clock.monotonic;
             self.connection(id).reader = self.own_spawn().map(|it| it.tag);
-            let is_answer = !peeks && self.connection(id).reply.read(bytes, now);
+            let is_answer =
+                !peeks && self.reply(id).is_some_and(|(it, last)| it.read(bytes, now, last));
             self.report_input_of(id, is_answer);
         }
         match result {
@@ -287,6 +288,13 @@ impl Running<'_> {
         }
     }
 
+    /// A connection's present reply, and the machine's latest error.
+    fn reply(&mut self, id: ObjectId) -> Option<(&mut Reply, &mut Vec<u8>)> {
+        let io = &mut self.kernel.io;
+        let Kind::Tcp(connection) = &mut io.objects[id].kind else { return None };
+        Some((&mut connection.reply, &mut io.last_error))
+    }
+
     fn report_input_of(&mut self, id: ObjectId, is_answer: bool) {
         let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
         let reader = self.connection(id).reader;
@@ -296,7 +304,7 @@ impl Running<'_> {
     /// Called when an object is written to or closed.
     pub(super) fn end_reply(&mut self, id: ObjectId) {
         let now = self.clock.monotonic;
-        if matches!(self.io.kind(id), Kind::Tcp(_)) && self.connection(id).reply.end_at(now) {
+        if self.reply(id).is_some_and(|(it, last)| it.end_at(now, last)) {
             self.report_input_of(id, true);
         }
     }
