@@ -185,6 +185,15 @@ fn an_excused_failure_is_not_blamed_when_its_log_is_copied_but_is_when_it_happen
 }
 
 #[test]
+fn a_panic_is_no_quotation_because_its_message_was_read() {
+    let script = r#"echo the third record >wal.log; read it <wal.log; echo "$0 $it" >>server.log; sleep 999"#;
+    violation(
+        &machine("node", "sh", &["-c", script, "Exception in thread \"main\" BadRecord:"]),
+        1,
+    );
+}
+
+#[test]
 fn a_stored_value_may_quote_a_panic_or_an_exception() {
     let record = json!({ "op": "put", "value": RUST }).to_string();
     let script = r#"printf '%s\n' "$0" >>wal.log; exec sleep 999"#;

@@ -12,8 +12,14 @@ use xxhash_rust::xxh3::xxh3_64;
 const SIGNS: [&str; 4] = ["panic", "xception", "Traceback", "atal error"];
 /// So many words may be put before a line that is passed on, such as a time or a key.
 const PREFIX_WORDS_MAX: usize = 8;
+/// A shorter end of a line may have been read by chance.
+const QUOTED_BYTES_MIN: usize = 12;
 const LINE_BYTES_MAX: usize = 1 << 14;
 const LINES_MAX: usize = 1 << 20;
+
+fn has_sign(text: &[u8]) -> bool {
+    SIGNS.iter().any(|it| memchr::memmem::find(text, it.as_bytes()).is_some())
+}
 
 #[derive(Default)]
 pub(super) struct Quotations {
@@ -41,9 +47,13 @@ impl Quotations {
     /// Whether a process with an ID between these has read the line, perhaps without its first words.
     fn has(&self, line: &[u8], first: u32, last: u32) -> bool {
         let starts = memchr::memchr2_iter(b' ', b'\t', line).take(PREFIX_WORDS_MAX);
-        let mut hashes = starts.map(|it| it + 1).chain([0]).map(|it| xxh3_64(&line[it..]));
-        !self.read.is_empty()
-            && hashes.any(|hash| self.read.range((hash, first)..=(hash, last)).next().is_some())
+        let was_read_from = |start: usize| {
+            let hash = xxh3_64(&line[start..]);
+            self.read.range((hash, first)..=(hash, last)).next().is_some()
+                && !has_sign(&line[..start])
+        };
+        let starts = starts.map(|it| it + 1).filter(|it| it + QUOTED_BYTES_MIN <= line.len());
+        !self.read.is_empty() && starts.chain([0]).any(was_read_from)
     }
 
     pub fn is_quoted_by(&self, pid: u32, line: &str) -> bool {
@@ -57,12 +67,12 @@ impl Quotations {
 
 impl Running<'_> {
     pub(super) fn note_read(&mut self, id: ObjectId, bytes: &[u8]) {
-        let has_sign =
-            || SIGNS.iter().any(|it| memchr::memmem::find(bytes, it.as_bytes()).is_some());
         let (pid, io) = (self.process().pid, &mut self.kernel.io);
         let may_be_quoted = match &io.objects[id].kind {
-            Kind::File(file) => !bytes.contains(&0) && is_named_like_log(&file.path) || has_sign(),
-            Kind::Tcp(_) | Kind::Udp(_) => has_sign(),
+            Kind::File(file) => {
+                !bytes.contains(&0) && is_named_like_log(&file.path) || has_sign(bytes)
+            }
+            Kind::Tcp(_) | Kind::Udp(_) => has_sign(bytes),
             Kind::Channel(_) => !io.quotations.read.is_empty() && !bytes.contains(&0),
             _ => false,
         };
