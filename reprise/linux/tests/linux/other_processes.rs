@@ -66,7 +66,8 @@ fn known_issue_a_child_of_vfork_shares_all_memory_with_several_threads() {
 
 #[test]
 fn a_child_of_vfork_never_changes_only_the_start_of_its_parents_heap() {
-    agrees("heap_after_vfork");
+    let program = Program::compile("shallow_vfork.c", &[]);
+    assert_eq!(program.simulate("", 1, json!([])).lines, program.run_for_real(""));
 }
 
 #[test]

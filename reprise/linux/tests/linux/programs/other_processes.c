@@ -167,15 +167,6 @@ static void shared_by_vfork_among_threads(void) {
     pthread_create(&(pthread_t){0}, NULL, (void *)pause, NULL), shared_by_vfork();
 }
 
-// The heap follows the stack, so the part of that which a child shares must end in time.
-static void heap_after_vfork(void) {
-    char *volatile early = malloc(24), *volatile gap = malloc(9000), *volatile far = malloc(24);
-    pthread_create(&(pthread_t){0}, NULL, (void *)pause, NULL);
-    *early = *far = 0;
-    if (!vfork()) *early = *far = 1, _exit(0);
-    SHOW(*early == *far);
-}
-
 static void both_families(void) {
     int sender = socket(AF_INET6, SOCK_DGRAM, 0);
     struct sockaddr_in6 first = {AF_INET6, htons(9), .sin6_addr = IN6ADDR_LOOPBACK_INIT};
@@ -190,5 +181,5 @@ int main(int count, char **words) {
     setvbuf(stdout, NULL, _IOLBF, 0);
 #define CASE(name) if (!strcmp(words[1], #name)) name();
     CASE(credentials) CASE(senders) CASE(proc) CASE(devices) CASE(removed_directory) CASE(parent_thread) CASE(signal_stack)
-    CASE(cpu_clocks) CASE(shared_by_vfork) CASE(shared_by_vfork_among_threads) CASE(heap_after_vfork) CASE(both_families)
+    CASE(cpu_clocks) CASE(shared_by_vfork) CASE(shared_by_vfork_among_threads) CASE(both_families)
 }
