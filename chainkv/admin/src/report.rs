@@ -155,7 +155,8 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             ),
             Wait::ReplacedProcess => (
                 format!(
-                    "All five nodes are needed, and node {nodes} was REPLACED while it hung, or has lost the data of a recovery."
+                    "All five nodes are needed, and node {nodes} was REPLACED: it is not the machine that served last.\n\
+                     Or else it has lost the data of another history, in which it served."
                 ),
                 "Bring back the machines that served last, which may hold the only copy of some writes.\n\
                  If they are lost for good, run `chainkv recover`.",

@@ -20,6 +20,8 @@ pub struct Config {
     /// What [`Replica::ended_lineages`](crate::Replica::ended_lineages) last gave on this machine. It is
     /// kept outside the directory, to outlast the loss of that.
     pub ended_lineages: Vec<LineageId>,
+    /// The same for [`Replica::served_lineage`](crate::Replica::served_lineage).
+    pub served_lineage: Option<LineageId>,
     /// Sizes and timeouts.
     pub settings: Settings,
     /// The operator's word that this machine never stands still with all its clocks. As the tail,

@@ -82,9 +82,12 @@ impl Named {
         earlier
     }
 
+    pub(crate) fn of(&self, node: NodeId) -> impl Iterator<Item = (Epoch, u64)> {
+        self.0[node.index()].into_iter().flatten()
+    }
+
     pub(crate) fn has_other_after(&self, node: NodeId, epoch: Epoch, id: u64) -> bool {
-        let mut named = self.0[node.index()].iter().flatten();
-        named.any(|&(named_in, other)| other != id && named_in > epoch)
+        self.of(node).any(|(named_in, other)| other != id && named_in > epoch)
     }
 
     /// Whether the two differ at most in when each node's latest ID was last named.

@@ -55,6 +55,11 @@ impl Replica {
         self.protocol.ended_lineages()
     }
 
+    /// The lineage in which this machine was last in a chain, for [`Config::served_lineage`].
+    pub fn served_lineage(&self) -> Option<crate::LineageId> {
+        self.protocol.served_lineage()
+    }
+
     /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
     pub fn status(&self) -> String {
         self.protocol.describe()

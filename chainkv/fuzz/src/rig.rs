@@ -77,6 +77,7 @@ pub fn config(node: usize, settings: Settings) -> Config {
         cluster,
         place: 0,
         ended_lineages: Vec::new(),
+        served_lineage: None,
         settings,
         never_frozen: true,
         secrets,

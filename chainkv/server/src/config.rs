@@ -141,6 +141,7 @@ impl NodeFile {
                 cluster,
                 place: 0,
                 ended_lineages: Vec::new(),
+                served_lineage: None,
                 settings,
                 never_frozen,
                 secrets,

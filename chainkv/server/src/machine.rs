@@ -27,15 +27,15 @@ pub fn replace_file(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>)
     File::open(path.parent().expect("the path is absolute"))?.sync_all()
 }
 
-/// The lineages that recoveries have ended, one on each line of a file beside the node's own.
-pub struct EndedLineages {
+/// Lineages, one on each line of a file beside the node's own.
+pub struct LineageFile {
     path: PathBuf,
     pub ids: Vec<LineageId>,
 }
 
-impl EndedLineages {
-    pub fn read(node_file: &Path) -> Result<EndedLineages> {
-        let path = std::path::absolute(node_file)?.with_added_extension("recovered");
+impl LineageFile {
+    pub fn read(node_file: &Path, extension: &str) -> Result<LineageFile> {
+        let path = std::path::absolute(node_file)?.with_added_extension(extension);
         let read = || {
             let text = match fs::read_to_string(&path) {
                 Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
@@ -47,7 +47,7 @@ impl EndedLineages {
         };
         let ids = read()
             .with_context(|| format!("cannot use {}; copy another node's", path.display()))?;
-        Ok(EndedLineages { path, ids })
+        Ok(LineageFile { path, ids })
     }
 
     /// Makes these durable, if they are news. Each is tried only once.

@@ -167,6 +167,7 @@ impl System for ChainKv {
             cluster: CLUSTER,
             place: 0,
             ended_lineages: Vec::new(),
+            served_lineage: None,
             settings,
             never_frozen: false,
             secrets,

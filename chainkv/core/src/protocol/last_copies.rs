@@ -4,12 +4,14 @@
 //! So the node's own entries may go only if a quorum or a commit shows that they were not committed
 //! either, and if no earlier lineage may have committed them. Without that proof it waits for as long as
 //! nothing needs it, and then sets its data aside.
+//!
+//! Nor is it proof if five nodes went on without this disk, since they may have lacked the intact replica.
 
 use super::Protocol;
 use super::catch_up::{Fetched, Need};
 use crate::engine::StorageError;
 use crate::io::Io;
-use crate::{Entry, Position};
+use crate::{Entry, Epoch, Position};
 use reprise_host::{NodeId, sometimes};
 
 impl Protocol {
@@ -20,6 +22,9 @@ impl Protocol {
         from: NodeId,
         fetched: &Fetched,
     ) -> Result<bool, StorageError> {
+        if self.catch_up.awaits_log(from) && fetched.after.index <= fetched.committed {
+            self.check_not_forked(io, fetched.after)?;
+        }
         let first_cut = fetched.first_cut(&self.store).filter(|_| self.catch_up.awaits_log(from));
         let Some(first) = first_cut else { return Ok(true) };
         let (need, is_forced) = (self.need(), self.reconfiguration.is_forking());
@@ -41,6 +46,8 @@ impl Protocol {
             Ok(true)
         } else if self.may_hold_lost_writes() {
             self.preserve_lost_writes(io)
+        } else if self.was_left_out_of_five() {
+            Ok(self.preserve_in_place(io))
         } else {
             let has_quorum = matches!(need, Need::Awaited(Some(_))) && !is_forced;
             Ok(first <= fetched.committed || has_quorum || self.preserve_in_place(io))
@@ -54,12 +61,44 @@ impl Protocol {
         from: NodeId,
         snapshot: Position,
     ) -> Result<bool, StorageError> {
+        if self.catch_up.awaits_log(from) {
+            self.check_not_forked(io, snapshot)?;
+        }
         let replaces = self.catch_up.awaits_log(from) && !self.store.reaches(snapshot);
         if replaces && self.may_hold_lost_writes() {
             self.preserve_lost_writes(io)
+        } else if replaces && self.was_left_out_of_five() {
+            Ok(self.preserve_in_place(io))
         } else {
             Ok(true)
         }
+    }
+
+    /// Every disk in a quorum of five promises its era before the chain starts. So if this one has not,
+    /// another may have stood for its node.
+    pub(super) fn note_missed_start(&mut self, epoch: Epoch) {
+        if epoch >= self.store.log.promised().first_of_next_era() {
+            self.missed_start = Some(epoch);
+        }
+    }
+
+    /// Whether this disk has served, and its log ends before an era that began without it.
+    fn was_left_out_of_five(&self) -> bool {
+        let store = &self.store;
+        self.missed_start.is_some_and(|it| it >= store.log.last().epoch.first_of_next_era())
+            && !store.log.is_blank()
+            && !store.is_backup()
+            && store.has_had_clients()
+    }
+
+    /// Ends the process if those five have `committed` an entry in the place of one that this node has.
+    fn check_not_forked(&self, io: &mut Io<'_>, committed: Position) -> Result<(), StorageError> {
+        let is_forked = committed.index <= self.store.committed()
+            && committed.epoch > self.store.log.last().epoch;
+        if is_forked && self.was_left_out_of_five() && !self.is_stopping() {
+            return Err(self.set_lost_writes_aside(io));
+        }
+        Ok(())
     }
 
     /// Whether this node followed its lineage in place, with a log that only ranks below the fork. That
@@ -79,12 +118,14 @@ impl Protocol {
     }
 
     /// Whether the data has a duplicate. One is made only for a chain change that waits for this node,
-    /// and that may need this very process, or a disk that is not blank.
+    /// and that may need this very process, or a disk that is not blank. A disk that five left out has most
+    /// likely just been rolled back, so it also makes one beside a serving chain, and stays a used disk.
     fn preserve_in_place(&mut self, io: &mut Io<'_>) -> bool {
         if self.store.has_duplicate() {
             return true;
         }
-        if matches!(self.need(), Need::Awaited(Some(_))) {
+        let may_rejoin = self.was_left_out_of_five() && self.knows_sound_chain(io.host.now());
+        if may_rejoin || matches!(self.need(), Need::Awaited(Some(_))) {
             self.store.begin_duplicate(io.host);
         } else {
             sometimes!(io.host, "copy.awaits_proof");

@@ -30,12 +30,14 @@ pub(super) struct Lineages {
     changes: (u64, u32),
     /// The [`Lineage::ancestry`] of this node's lineage.
     ancestry: Vec<LineageId>,
+    /// The lineage in which a process on this machine last became a voter.
+    pub(super) served: Option<LineageId>,
 }
 
 impl Lineages {
     pub(super) fn new(store: &Store) -> Lineages {
         let ancestry = store.log.lineage().ancestry(&store.config.ended_lineages);
-        Lineages { ancestry, ..Lineages::default() }
+        Lineages { ancestry, served: store.config.served_lineage, ..Lineages::default() }
     }
 }
 
@@ -62,6 +64,10 @@ impl Protocol {
         self.voted_in.map(|_| self.lineages.ancestry.iter().copied())
     }
 
+    pub(crate) fn served_lineage(&self) -> Option<LineageId> {
+        self.lineages.served
+    }
+
     /// Sends a heartbeat to each peer, in which the lineage names the peer's own if it descends from that.
     pub(super) fn announce(&self, io: &mut Io<'_>, status: Status) {
         let remote_ancestor = |node: NodeId| {
@@ -77,8 +83,13 @@ impl Protocol {
         }
     }
 
+    /// Whether this machine has served in a history that its present lineage does not go on from. A
+    /// recovery ends more than its ancestors: a backup knows nothing of the lineages that came after it.
     pub(super) fn lacks_recovery(&self) -> bool {
-        self.voted_in.is_none() && self.store.config.ended_lineages.contains(&self.lineage().id)
+        let (own, Lineages { served, ancestry, .. }) = (self.lineage().id, &self.lineages);
+        let has_strayed = own != LineageId::default()
+            && served.is_some_and(|served| served != own && !ancestry.contains(&served));
+        self.voted_in.is_none() && (has_strayed || self.store.config.ended_lineages.contains(&own))
     }
 
     /// The peers that have been heard from lately, of any lineage.

@@ -72,6 +72,8 @@ pub(crate) struct Protocol {
     log_room: LogRoom,
     /// The snapshot for whose sake this process has emptied a used disk, in its present lineage.
     emptied_for: Option<Position>,
+    /// A START that this node has heard of, from an era in which its disk had made no promise.
+    missed_start: Option<Epoch>,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -105,6 +107,7 @@ impl Protocol {
             room: Room::default(),
             log_room: LogRoom::Enough,
             emptied_for: None,
+            missed_start: None,
             lineages: Lineages::new(&store),
             store,
             voted_in: None,
@@ -582,6 +585,7 @@ impl Protocol {
     fn learn_of_start(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         if epoch > self.store.log.promised() {
             sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");
+            self.note_missed_start(epoch);
             self.promise(io, epoch);
         }
     }

@@ -2,7 +2,7 @@
 
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
-use super::reconfiguration::quorum::{can_be_forced, counted_among_five, is_replaced};
+use super::reconfiguration::quorum::{can_be_forced, counted_among_five, stand_ins};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::{NODES, Status};
 use alloc::vec::Vec;
@@ -21,7 +21,7 @@ pub enum Wait {
     OnlyCopies,
     /// Three or more disks are blank, restored, replaced or moved, and could have held a newer chain.
     BlankDisks,
-    /// All five are needed, and one is a process that another has replaced, or that has lost a recovery.
+    /// All five are needed, and one is not the process or machine that served last, or has lost a recovery.
     ReplacedProcess,
 }
 
@@ -74,8 +74,9 @@ impl Protocol {
         });
         let used = nodes().find(|(_, it)| !it.blank);
         let has_only_copies = can_be_forced(nodes().map(|(_, it)| it)).is_err();
-        let counted = counted_among_five(&nodes().collect::<Vec<_>>(), &self.processes);
-        let replaced = those(&|node, it| is_replaced((node, it), &self.processes));
+        let heard: Vec<_> = nodes().collect();
+        let counted = counted_among_five(&heard, &self.processes);
+        let replaced = stand_ins(&heard, &self.processes);
         let uncounted = those(&|node, _| !counted.contains(node));
         let lacks_disks = uncounted.iter().count() > NODES - MAJORITY;
         // Each remedy may end the waits after it.

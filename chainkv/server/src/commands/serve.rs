@@ -2,7 +2,7 @@
 
 use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
-use crate::machine::EndedLineages;
+use crate::machine::LineageFile;
 use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica, is_half_restored};
@@ -39,7 +39,9 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
     let (setup, mut config) = NodeFile::load(&arguments.file)?;
-    let ended = EndedLineages::read(&arguments.file)?;
+    let ended = LineageFile::read(&arguments.file, "recovered")?;
+    let served = LineageFile::read(&arguments.file, "served")?;
+    config.served_lineage = served.ids.first().copied();
     config.ended_lineages = ended.ids.clone();
     let log = Log(setup.node);
     let clients_max = reprise_host::os::clients_max() as u64;
@@ -64,7 +66,7 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         reprise_host::os::run(&setup, |host| match boot(host, &arguments.file, &setup, config) {
             Ok(replica) => {
                 is_booting.store(false, Ordering::SeqCst);
-                Some(Server { replica, is_terminated, ended })
+                Some(Server { replica, is_terminated, ended, served })
             }
             // A restart would not help, so the usual exit status would mislead.
             Err(StorageError::Foreign(why)) => {
@@ -103,7 +105,8 @@ fn boot(
 struct Server {
     replica: Replica,
     is_terminated: Arc<AtomicBool>,
-    ended: EndedLineages,
+    ended: LineageFile,
+    served: LineageFile,
 }
 
 impl Node for Server {
@@ -113,7 +116,9 @@ impl Node for Server {
         }
         self.replica.handle(host, event);
         // This waits for the disk once in each recovery, so that the chain does not run ahead of it.
-        if let Some(Err(error)) = self.replica.ended_lineages().map(|ids| self.ended.keep(ids)) {
+        let served = self.served.keep(self.replica.served_lineage().into_iter());
+        let ended = self.replica.ended_lineages().map_or(Ok(()), |ids| self.ended.keep(ids));
+        if let Err(error) = served.and(ended) {
             host.log(Level::Warn, format_args!("only the data records the recovery: {error:#}"));
         }
         if self.replica.has_stopped() {

@@ -53,6 +53,57 @@ fn absent_machines_and_an_emptied_survivor_do_not_undo_a_recovery() {
     assert_eq!(read(port + 3, "GET key"), "acknowledged");
 }
 
+/// Runs `backup` or `restore` for the stopped node 0.
+fn salvage(tool: &str, machine: &TempDir, backup: &TempDir) {
+    let paths = [machine.path().join("0.toml"), backup.path().join("backup")];
+    let mut command = Command::new(env!("CARGO_BIN_EXE_chainkv"));
+    let output = command.args([tool, "--salvage"]).args(paths).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
+
+/// The restore is on new machines, which never hear of the lineage that the old ones went on in.
+#[test]
+fn absent_machines_do_not_undo_the_restore_of_a_backup_from_before_their_recovery() {
+    let ([first, spare], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    drop(founded(&first, port));
+    salvage("backup", &first, &first);
+    let four = start(&first, port, [1, 2, 3, 4]);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    drop(four);
+
+    serve(spare.path(), "orders", 0, port);
+    salvage("restore", &spare, &first);
+    let restored = start(&spare, port, [0, 1, 2]);
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert_eq!(read(port, "SET key acknowledged"), "OK");
+    drop(restored);
+
+    fs::remove_dir_all(spare.path().join("data/0")).unwrap();
+    let _nodes = (start(&spare, port, [0]), start(&first, port, [1, 2, 3, 4]));
+    assert_waits(port + 3, "replaced_process", "n0");
+}
+
+#[test]
+fn a_write_that_only_a_blank_disk_has_copied_can_be_salvaged() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    drop(founded(&folder, port));
+    fs::remove_dir_all(folder.path().join("data/0")).unwrap();
+    let two = start(&folder, port, [0, 1]);
+    eventually("it has copied", || {
+        field(port, "last_position") == field(port + 1, "last_position")
+    });
+    assert_eq!(field(port, "blank"), "1");
+    drop(two);
+
+    salvage("backup", &folder, &folder);
+    fs::remove_dir_all(folder.path().join("data")).unwrap();
+    salvage("restore", &folder, &folder);
+    let _nodes = start(&folder, port, ALL);
+    assert_waits(port, "blank_disks", "n0,n1,n2,n3,n4");
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert_eq!(read(port, "GET key"), "early");
+}
+
 /// A lineage names only eight ancestors.
 #[test]
 fn a_disk_that_missed_ten_recoveries_rejoins() {

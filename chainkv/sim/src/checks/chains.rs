@@ -155,6 +155,10 @@ impl Chains {
         self.named.iter().any(|(it, &named_in)| it.0 == node && it.1 != place && named_in > epoch)
     }
 
+    pub fn last_naming(&self, node: NodeId, place: u64) -> Option<Epoch> {
+        self.named.get(&(node, place)).copied()
+    }
+
     pub fn may_be_blank(&self, node: NodeId) -> bool {
         self.machines[node.index()].may_be_blank
     }

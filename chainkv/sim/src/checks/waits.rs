@@ -25,6 +25,15 @@ impl Waits {
         self.nodes().zip(self.nodes().skip(1)).any(|(a, b)| a.1.lineage.id != b.1.lineage.id)
     }
 
+    /// Whether this is a spare that no disk knows to have taken over, so that its old machine is absent.
+    fn is_untried_spare(&self, node: NodeId, disk: &Status, chains: &Chains) -> bool {
+        let started = self.nodes().map(|(_, it)| it.last_position.epoch).max();
+        let named = chains.last_naming(node, disk.place);
+        let took_over = named.filter(|_| named <= started && !chains.has_old_disk());
+        (disk.joined.last().is_none() || disk.restored)
+            && chains.was_named_elsewhere(node, (took_over.unwrap_or_default(), disk.place))
+    }
+
     pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
         let disks: Vec<_> = self.0.iter().flatten().collect();
         // A `recover --keep` or a restore that did not finish must be run again.
@@ -37,7 +46,9 @@ impl Waits {
         };
         let lacks_disks = self.nodes().filter(is_uncounted).count() > NODES / 2;
         match wait {
-            Wait::ReplacedProcess => self.nodes().any(|(node, it)| is_replaced(node, it, chains)),
+            Wait::ReplacedProcess => self.nodes().any(|(node, it)| {
+                is_replaced(node, it, chains) || self.is_untried_spare(node, it, chains)
+            }),
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
             Wait::Split => {

@@ -71,6 +71,23 @@ fn service_resumes_if_three_nodes_each_reach_only_the_other_two() {
     }
 }
 
+/// Each of two nodes reaches a bare quorum, in which one link is missing.
+#[test]
+fn two_nodes_do_not_take_turns_at_chains_that_cannot_start() {
+    for seed in 0..32 {
+        let (mut lab, [a, b, c, d, e]) = serving(seed);
+        let cuts = [(a, c), (c, a), (a, d), (d, a), (b, c), (e, d)];
+        let both_ways = seed % 4 == 0;
+        lab.lose(|from, to, _| {
+            cuts.contains(&(from, to)) || both_ways && cuts.contains(&(to, from))
+        });
+        let began = lab.now();
+        assert!(resumes(&mut lab), "service never resumed with seed {seed}");
+        let outage = lab.now().saturating_sub(began + ROUND * u64::from(ROUNDS));
+        assert!(outage <= Span::secs(8), "service stopped for {outage} with seed {seed}");
+    }
+}
+
 #[test]
 fn service_resumes_whichever_kind_of_message_a_node_cannot_send_or_receive() {
     let mut stopped = Vec::new();

@@ -2,7 +2,7 @@
 
 use crate::lab::{ALL, Lab};
 use crate::random::{Counter, seeds};
-use crate::waits::assert_waits;
+use crate::waits::{assert_waits, read_superseded};
 use reprise::Span;
 
 const OLD: usize = 4;
@@ -157,6 +157,80 @@ fn nodes_that_only_confirmed_a_replacement_know_of_it_after_a_restart() {
     lab.lose(|_, _, _| false);
     lab.start(&[OLD]);
     only_the_replacement_makes_up_five(&mut lab);
+}
+
+/// Leaves a write on the old machine of node 4 alone, which is off, beside a rolled-back disk and an empty
+/// one. A new machine stands for it: empty, or with an earlier `copy` of its directory.
+fn with_the_intact_machine_off(copy: bool, fillers: usize) -> Lab {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let disks = [0, OLD].map(|machine| lab.disk(machine));
+    lab.kill(&[2, 3]);
+    lab.await_chain(&[0, 1, OLD]);
+    lab.set(0, "key", "acknowledged");
+    (0..fillers).for_each(|_| lab.set(0, "filler", &"v".repeat(300)));
+    lab.add_machine(4);
+    lab.kill(&[OLD]);
+    lab.put_disk(0, &disks[0]);
+    lab.wipe(&[1]);
+    if copy {
+        lab.put_disk(NEW, &disks[1]);
+    }
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[0, 1, 2, 3, NEW]);
+    lab
+}
+
+fn put_the_old_machine_back(lab: &mut Lab) {
+    lab.kill(&[NEW]);
+    lab.split(&[&ALL]);
+    lab.start(&[OLD]);
+    lab.await_chain(&ALL);
+}
+
+#[test]
+fn an_empty_replacement_does_not_make_up_all_five() {
+    let mut lab = with_the_intact_machine_off(false, 0);
+    assert_waits(&mut lab, &[0, 2, 3], "replaced_process n4");
+    assert_eq!(lab.persist(2, "GET key"), None);
+    put_the_old_machine_back(&mut lab);
+    assert_eq!(lab.get(2, "key"), "acknowledged");
+}
+
+#[test]
+fn a_recovery_with_that_replacement_leaves_the_write_in_superseded_files() {
+    let mut lab = with_the_intact_machine_off(false, 0);
+    lab.recover(&[2, 0, 1, 3, NEW]);
+    put_the_old_machine_back(&mut lab);
+    assert_eq!(read_superseded(&lab, OLD), "acknowledged");
+}
+
+#[test]
+fn a_replacement_that_has_served_may_be_one_of_two_disks_lost_in_a_power_cut() {
+    let mut lab = with_node_4_replaced();
+    lab.wipe(&[0, NEW]);
+    lab.start(&[0, 1, 2, 3, NEW]);
+    assert_eq!(lab.get(2, "key"), "early");
+}
+
+/// Nothing tells this from a power cut, one lost disk and one directory that has moved.
+#[test]
+#[should_panic(expected = "the earlier state serves")]
+fn known_issue_an_old_copy_on_a_new_machine_does_not_make_up_all_five() {
+    let mut lab = with_the_intact_machine_off(true, 0);
+    assert_eq!(lab.persist(2, "GET key"), None, "the earlier state serves");
+}
+
+/// Either side may have only logged its writes, or have checkpointed them and trimmed its log.
+#[test]
+fn an_intact_replica_that_five_went_on_without_keeps_its_write_and_rejoins() {
+    for (before, after) in [(0, 0), (0, 60), (60, 0), (60, 30), (60, 63), (30, 90)] {
+        let mut lab = with_the_intact_machine_off(true, before);
+        lab.await_chain(&[0, 1, 2, 3, NEW]);
+        (0..after).for_each(|_| lab.set(2, "filler", &"w".repeat(300)));
+        put_the_old_machine_back(&mut lab);
+        assert_eq!(read_superseded(&lab, OLD), "acknowledged", "with {before} and {after} fillers");
+    }
 }
 
 /// Three nodes have two machines, of which either may stand for them, and any disk may be emptied.

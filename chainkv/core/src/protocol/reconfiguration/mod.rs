@@ -284,13 +284,21 @@ impl Protocol {
         // The proposer becomes the head, so a slow node leaves proposing to others if they can do
         // it.
         let yields = self.health.is_suspect(now) && self.health.can_do_without(self.me.node, now);
-        let yields = yields || self.health.should_step_aside(now);
+        let yields = yields || self.health.should_step_aside(now) || self.lacks_followers(now);
         let rests = self.reconfiguration.rests_until.is_some_and(|until| now < until);
         let holds_back =
             (yields || rests || self.leaves_it_to_members(now)) && !self.health.is_unled();
         let is_fit = !holds_back && (self.membership.is_some() || self.is_close(now));
         (!has_rival && is_fit && (self.reconfiguration.force.is_some() || self.sees_quorum(now)))
             .then_some(reason)
+    }
+
+    /// Whether this node reaches just two others, which do not hear each other. Its chain could not serve,
+    /// but would look sound for long enough to keep better placed nodes from proposing.
+    fn lacks_followers(&self, now: Instant) -> bool {
+        let mut peers = self.health.peers.reachable(now);
+        let first_three = (peers.next(), peers.next(), peers.next());
+        matches!(first_three, (Some(one), Some(other), None) if !are_linked(one, other))
     }
 
     /// Whether this node was outside the last chain, and a member has begun the next. That one seals

@@ -11,7 +11,9 @@ pub(super) fn is_quorum<'a>(
     nodes: impl Iterator<Item = (NodeId, &'a Status)>,
     processes: &Processes,
 ) -> bool {
-    let nodes: Vec<_> = nodes.filter(|&node| !is_replaced(node, processes)).collect();
+    let mut nodes: Vec<_> = nodes.collect();
+    let absent = stand_ins(&nodes, processes);
+    nodes.retain(|&(node, _)| !absent.contains(node));
     let voters = nodes.iter().filter(|(_, node)| node.voted_in.is_some()).count();
     let present = nodes.iter().filter(|(_, node)| !node.lacks_recovery).count();
     let used = counted_among_five(&nodes, processes).iter().count();
@@ -19,19 +21,35 @@ pub(super) fn is_quorum<'a>(
     voters >= MAJORITY || (present == NODES && used >= MAJORITY)
 }
 
-/// Such a process, or machine, has forgotten nothing, but chains may have counted on its replacement.
-/// That may be the only intact replica, so the node is as good as absent.
-pub(in crate::protocol) fn is_replaced(
-    (node, status): (NodeId, &Status),
+/// The nodes for which chains may have counted on another process or machine than the one that is here.
+/// That one may be the only intact replica, so the node is as good as absent.
+pub(in crate::protocol) fn stand_ins(
+    nodes: &[(NodeId, &Status)],
     processes: &Processes,
-) -> bool {
-    let process = Member { node, boot: status.boot };
-    let is_old_machine = |(epoch, place)| {
-        place == status.place && processes.places.has_other_after(node, epoch, place)
+) -> NodeSet {
+    let started = nodes.iter().map(|(_, it)| it.last_position.epoch).max().unwrap_or_default();
+    let stands_in = |&&(node, status): &&(NodeId, &Status)| match status.voted_in {
+        Some(epoch) => processes.is_replaced(Member { node, boot: status.boot }, epoch),
+        None => lacks_machine((node, status), processes, started),
     };
-    match status.voted_in {
-        Some(epoch) => processes.is_replaced(process, epoch),
-        None => !status.restored && status.joined.last().is_some_and(is_old_machine),
+    nodes.iter().filter(stands_in).map(|&(node, _)| node).collect()
+}
+
+/// Whether another machine of this node may hold writes that neither this disk answers for, nor a log
+/// that has the START of the epoch `started`.
+fn lacks_machine((node, status): (NodeId, &Status), processes: &Processes, started: Epoch) -> bool {
+    let named = || processes.places.of(node);
+    let named_here = named().find(|&(_, place)| place == status.place).map(|(epoch, _)| epoch);
+    // The quorum that named this place knew of the other's last chain, and a later START follows all of that.
+    let has_handed_over = |epoch| Some(epoch) < named_here && epoch < started;
+    let mut others =
+        named().filter(|&(epoch, place)| place != status.place && !has_handed_over(epoch));
+    match status.joined.last().filter(|_| !status.restored) {
+        Some((joined, origin)) if origin == status.place => {
+            processes.places.has_other_after(node, joined, origin)
+        }
+        Some((joined, origin)) => others.any(|(epoch, place)| place != origin && epoch > joined),
+        None => others.next().is_some(),
     }
 }
 

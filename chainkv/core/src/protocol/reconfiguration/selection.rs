@@ -62,7 +62,10 @@ pub(super) fn select_members(
     spare.sort_by_key(|(_, status)| status.cannot_copy());
     let lacking = MAJORITY.saturating_sub(picked.len());
     sometimes!(io.host, lacking > 0, "chain.padded_with_laggards");
-    picked.extend(&spare[..lacking]);
+    if lacking > 0 {
+        let followers: Vec<Report> = picked.drain(1..).chain(spare).collect();
+        picked.extend(best_pair(&picked[0], &followers));
+    }
     if buggify!(io.host, "chain.reversed") {
         picked[1..].reverse();
     }
@@ -71,6 +74,18 @@ pub(super) fn select_members(
 
 fn is_linked((one, its): &Report, (other, others): &Report) -> bool {
     one == other || are_linked((*one, its), (*other, others))
+}
+
+/// The earliest two `followers` with which a chain can start. A laggard only delays that, but a missing
+/// link prevents it.
+fn best_pair(head: &Report, followers: &[Report]) -> [Report; 2] {
+    let later = |(at, one)| followers[at + 1..].iter().map(move |other| [one, other]);
+    let flaws = |pair @ [one, other]: &[&Report; 2]| {
+        let is_whole = is_linked(one, other) && pair.iter().all(|it| is_linked(head, it));
+        (pair.iter().filter(|(_, status)| status.cannot_copy()).count(), !is_whole)
+    };
+    let best = followers.iter().enumerate().flat_map(later).min_by_key(flaws);
+    best.expect("a quorum has three nodes").map(|it| *it)
 }
 
 /// Taking nodes one by one would not do: the first might hear only the head, and shut out all the
