@@ -139,7 +139,8 @@ fn check(present: &[Status]) -> Result<(), String> {
     ensure!(
         !used.is_empty() || present.iter().all(is_empty),
         "all of these disks are blank, and what they have copied may be only a part of the data; \
-         restore a backup, or empty every directory to start with no data"
+         restore a backup, which `backup --salvage` can make of such a copy, or empty every directory \
+         to start with no data"
     );
     Ok(())
 }
