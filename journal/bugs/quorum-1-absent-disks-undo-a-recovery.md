@@ -11,7 +11,7 @@ No data directory that was present knew of the recovery. They looked just as aft
 ## Fix
 A voter writes the lineages that its own descends from to a file beside its configuration. It completes no quorum of five in one of those, and `status` says `replaced_process`.
 
-No rule can help if that machine is lost whole, with every other that heard of the recovery: `known_issue_a_recovery_outlasts_every_machine_that_took_part`. If the folder cannot be written, the node warns and goes on.
+If that machine is lost whole, [its replacement completes no five](remedies-2-empty-replacement-completes-five.md). If the folder cannot be written, the node warns and goes on: `known_issue_a_recovery_outlasts_the_disk_of_a_machine_that_could_not_note_it`.
 
 ## Cost
 Two syncs on the event loop, once in each recovery. Putting all five directories back to before a recovery needs `recover`.

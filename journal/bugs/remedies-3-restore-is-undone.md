@@ -21,7 +21,7 @@ Every member notes its lineage when it syncs its first START there. A lineage th
 | A sibling that `recover --keep` gave up, or a cluster that was founded again | Neither is a descendant, so it waits. |
 | A process serves, and then follows another lineage | The note in memory is current, unlike the one read at boot. |
 | Three voters of the old lineage still run | They serve, as the protocol's page says. |
-| No machine that served in the new lineage is present | Still open, as before. |
+| All five old machines return, and none served in the new lineage | Still open: nothing tells it from a power cut. |
 
 ## Cost
 Two more syncs when a machine first serves in a lineage. A machine that missed a restore and was then emptied looks just like the one above, so it needs three voters or an order to rejoin. So does an emptied one that missed over eight recoveries.

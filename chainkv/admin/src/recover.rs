@@ -42,7 +42,7 @@ pub async fn run(
     let statuses = Status::of_each(console, addresses).await;
     console.print(&report::table(addresses, &statuses));
     let mut present: Vec<Status> = statuses.into_iter().flatten().collect();
-    check(&present).map_err(NothingDone)?;
+    check(&present, keep).map_err(NothingDone)?;
     let mut kept =
         keep.map(|node| lineage_to_keep(&present, node)).transpose().map_err(NothingDone)?;
     let serving = first_that_works(console, &present).await;
@@ -58,14 +58,18 @@ pub async fn run(
              its node's `superseded.*` files.\n",
         );
     }
+    let copy = present.iter().position(|it| Some(it.number("node")) == keep && it.is("blank"));
+    if copy.is_some() {
+        console.print("What a blank disk has copied is kept. It MAY LACK any number of writes.\n");
+    }
     if serving.is_none() {
         console.print(&format!("{}\n", warning(&present)));
     }
     if !console.confirm(&present).await {
         return Err(NothingDone("not confirmed, so nothing was done".into()));
     }
-    if let Some(at) = backup {
-        present[at] = keep_backup(console, &present[at]).await.map_err(StillSplit)?;
+    if let Some(at) = backup.or(copy) {
+        present[at] = keep_backup(console, &present[at], wait).await.map_err(StillSplit)?;
         kept = Some(present[at].field("lineage").into());
     }
     if let Some(kept) = &kept {
@@ -103,10 +107,20 @@ async fn keep(console: &impl Console, process: &Status, lineage: &str) -> Result
     console.call(&process.address, &command).await.map(drop)
 }
 
-/// Has this very process part from logs that go further than its backup, and gives its status then.
-async fn keep_backup(console: &impl Console, process: &Status) -> Result<Status, String> {
-    let address = &process.address;
-    keep(console, process, &LineageId::OF_BACKUP.to_string()).await.map_err(|it| it.to_string())?;
+/// Has this very process part from logs that go further than its backup, or take its blank copy for one.
+/// Gives its status then.
+async fn keep_backup(
+    console: &impl Console,
+    process: &Status,
+    wait: Duration,
+) -> Result<Status, String> {
+    let (address, deadline) = (&process.address, console.now().saturating_add(wait));
+    while let Err(error) = keep(console, process, &LineageId::OF_BACKUP.to_string()).await {
+        // A blank node refuses until it has marked its disk.
+        let may_yet_obey = process.is("blank") && matches!(error, CallError::Refused(_));
+        ensure!(may_yet_obey && console.now() < deadline, "{error}");
+        console.sleep(POLL_GAP).await;
+    }
     let statuses = Status::of_each(console, std::slice::from_ref(address)).await;
     let is_same = |now: &Status| now.field("boot_id") == process.field("boot_id");
     statuses
@@ -116,7 +130,7 @@ async fn keep_backup(console: &impl Console, process: &Status) -> Result<Status,
         .ok_or_else(|| format!("{address} stopped meanwhile"))
 }
 
-fn check(present: &[Status]) -> Result<(), String> {
+fn check(present: &[Status], keep: Option<u64>) -> Result<(), String> {
     let kinds = |field| present.iter().map(|node| node.field(field)).collect::<BTreeSet<_>>().len();
     ensure!(kinds("cluster") <= 1, "these nodes belong to different clusters");
     ensure!(kinds("node") == present.len(), "two of these addresses lead to the same node number");
@@ -137,9 +151,9 @@ fn check(present: &[Status]) -> Result<(), String> {
         "all of these disks are blank, and an absent node may hold the data; start all {NODES} nodes"
     );
     ensure!(
-        !used.is_empty() || present.iter().all(is_empty),
+        !used.is_empty() || present.iter().all(is_empty) || keep.is_some(),
         "all of these disks are blank, and what they have copied may be only a part of the data; \
-         restore a backup, which `backup --salvage` can make of such a copy, or empty every directory \
+         restore a backup, go on from one copy with --keep NODE, or empty every directory \
          to start with no data"
     );
     Ok(())
@@ -157,8 +171,10 @@ async fn first_that_works<'a>(console: &impl Console, nodes: &'a [Status]) -> Op
 fn lineage_to_keep(present: &[Status], node: u64) -> Result<String, String> {
     let chosen = present.iter().find(|it| it.number("node") == node);
     let chosen = chosen.ok_or_else(|| format!("node {node} does not answer"))?;
+    let is_all_that_is_left =
+        present.iter().all(|it| it.is("blank")) && chosen.number("last_index") > 0;
     ensure!(
-        !chosen.is("blank") && !is_empty(chosen),
+        (!chosen.is("blank") && !is_empty(chosen)) || is_all_that_is_left,
         "node {node} is blank, and may hold only a part of a copy; keep a node that is not"
     );
     Ok(chosen.field("lineage").into())

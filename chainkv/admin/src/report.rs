@@ -142,7 +142,8 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
                 format!(
                     "Every disk is BLANK, and node {nodes} may have copied only a part of the data."
                 ),
-                "Put a used disk back, or restore a backup. Then run `chainkv recover`.",
+                "Put a used disk back, or restore a backup. Then run `chainkv recover`.\n\
+                 If there is neither, `chainkv recover --keep NODE` goes on from that node's copy.",
             ),
             Wait::BlankDisks => (
                 format!(

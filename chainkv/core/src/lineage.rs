@@ -21,7 +21,7 @@ pub struct LineageId(pub u64);
 layout!(struct LineageId { 0 });
 
 impl LineageId {
-    /// In an order to keep a lineage, this stands for the node's restored backup. No data has this ID.
+    /// In an order to keep a lineage, this stands for the node's backup or blank copy. No data has this ID.
     pub const OF_BACKUP: LineageId = LineageId(0);
 }
 

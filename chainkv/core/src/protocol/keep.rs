@@ -47,6 +47,8 @@ impl Protocol {
         } else if lineage == LineageId::OF_BACKUP && self.store.is_backup() {
             self.part_from_further_logs(io, now);
             return Ok(());
+        } else if lineage == LineageId::OF_BACKUP && self.has_only_a_copy(now) {
+            return self.keep_copy(io);
         } else if !is_own
             && !self.of_other_lineages(now).any(|(_, peer)| peer.lineage.id == lineage)
         {
@@ -62,6 +64,24 @@ impl Protocol {
             warning!(io.host, "an operator keeps lineage {lineage}");
             self.heartbeat(io);
         }
+        Ok(())
+    }
+
+    /// Whether all five disks are blank, and this one has copied some data.
+    fn has_only_a_copy(&self, now: Instant) -> bool {
+        let blank_peers = self.heard_of_any_lineage(now).filter(|(_, peer)| peer.blank).count();
+        blank_peers == NODES - 1 && self.store.log.is_blank() && self.store.has_had_clients()
+    }
+
+    /// A copy is a whole earlier state, like a backup. It too must serve only by an order, so the mark is first.
+    fn keep_copy(&mut self, io: &mut Io<'_>) -> Result<(), KeepError> {
+        if !self.store.is_restored {
+            self.store.mark_restored(io.host);
+            return Err(KeepError::Marking);
+        }
+        warning!(io.host, "an operator keeps what this blank disk has copied");
+        self.store.log.clear_blank();
+        self.heartbeat(io);
         Ok(())
     }
 

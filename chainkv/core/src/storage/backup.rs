@@ -52,7 +52,7 @@ pub enum BackupError {
     /// Nothing is ever overwritten.
     #[error("the destination is not empty")]
     NotEmpty,
-    /// It has copied nothing yet, or is of an earlier format.
+    /// Its data may be older than what was acknowledged, or only a part of it.
     #[error("the replica has not been in a chain since its disk was new or damaged")]
     Blank,
     /// Nobody said what a complete copy must hold.
@@ -360,9 +360,7 @@ fn verify(disk: Arc<dyn Disk>, config: &Config) -> Result<(Position, Manifest), 
 
 fn recover_whole(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, BackupError> {
     let recovered = recover(disk, config)?;
-    // What a blank disk has copied is a whole earlier state, and may be all that is left of a write.
-    let is_empty = recovered.blank && !recovered.store.has_had_clients();
-    if is_empty { Err(BackupError::Blank) } else { Ok(recovered) }
+    if recovered.blank { Err(BackupError::Blank) } else { Ok(recovered) }
 }
 
 /// The data files, which are synced first so that power loss cannot change their checksums.

@@ -107,17 +107,12 @@ impl Store {
         origin: u64,
     ) -> Result<Store, StorageError> {
         let checkpoint = summary.applied;
-        let mut log = Log::recover(disk.clone(), instruments, checkpoint)?;
+        let log = Log::recover(disk.clone(), instruments, checkpoint)?;
         version::check_history_is_recorded(log.lineage(), log.last(), log.is_blank())?;
         let is_restored = directory::is_restored(&*disk)?;
-        let restored_to = if is_restored { super::backup::restored_to(&*disk)? } else { None };
-        if log.is_blank() && restored_to == Some(log.last()) {
-            // It was salvaged from a blank disk. Like any backup, it serves only by an order.
-            log.clear_blank();
-        }
         Ok(Store {
             is_restored,
-            restored_to,
+            restored_to: if is_restored { super::backup::restored_to(&*disk)? } else { None },
             is_marking: false,
             duplicated: None,
             found_damage: false,

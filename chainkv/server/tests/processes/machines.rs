@@ -84,7 +84,7 @@ fn absent_machines_do_not_undo_the_restore_of_a_backup_from_before_their_recover
 }
 
 #[test]
-fn a_write_that_only_a_blank_disk_has_copied_can_be_salvaged() {
+fn a_write_that_only_a_blank_disk_has_copied_can_be_kept() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     drop(founded(&folder, port));
     fs::remove_dir_all(folder.path().join("data/0")).unwrap();
@@ -95,12 +95,11 @@ fn a_write_that_only_a_blank_disk_has_copied_can_be_salvaged() {
     assert_eq!(field(port, "blank"), "1");
     drop(two);
 
-    salvage("backup", &folder, &folder);
-    fs::remove_dir_all(folder.path().join("data")).unwrap();
-    salvage("restore", &folder, &folder);
+    (1..5).for_each(|node| fs::remove_dir_all(folder.path().join(format!("data/{node}"))).unwrap());
     let _nodes = start(&folder, port, ALL);
-    assert_waits(port, "blank_disks", "n0,n1,n2,n3,n4");
-    assert!(on_ports("recover", port, "recover\n").status.success());
+    eventually("the wait is named", || field(port, "wait") == "only_copies");
+    assert!(!on_ports("recover", port, "recover\n").status.success());
+    assert!(on_ports("recover --keep 0", port, "recover\n").status.success());
     assert_eq!(read(port, "GET key"), "early");
 }
 

@@ -10,7 +10,7 @@ use std::process::{Command, Output, Stdio};
 use tempfile::TempDir;
 
 pub fn on_ports(subcommand: &str, port: u16, input: &str) -> Output {
-    feed(chainkv().args([subcommand, "--port", &port.to_string()]), input)
+    feed(chainkv().args(subcommand.split(' ')).args(["--port", &port.to_string()]), input)
 }
 
 #[track_caller]

@@ -346,18 +346,19 @@ fn blank_disks_with_part_of_a_copy_cannot_be_forced() {
 #[test]
 fn copies_of_a_start_that_never_committed_do_not_supersede_the_old_lineage() {
     let mut lab = with_a_start_on_the_head_alone();
-    let spare = lab.add_machine(0);
+    let heads_disk = lab.disk(0);
+    lab.wipe(&[0]);
     lab.lose(|from, to, kind| {
         let is_left_out = |it| it == 1 || it == 2;
         (is_left_out(to) && ["append", "fetched"].contains(&kind))
             || (is_left_out(from) && kind == "seal")
     });
-    lab.split(&[&[spare, 1, 2, 3, 4]]);
-    lab.start(&[spare]);
-    lab.await_chain(&[spare, 3, 4]);
+    lab.split(&[&ALL]);
+    lab.start(&[0]);
+    lab.await_chain(&[0, 3, 4]);
     lab.set(3, "key", "acknowledged");
 
-    lab.kill(&[spare]);
+    lab.put_disk(0, &heads_disk);
     lab.lose(|_, _, _| false);
     lab.split(&[&[0, 1, 2], &[3, 4]]);
     lab.start(&[0, 1, 2]);

@@ -267,10 +267,22 @@ fn no_order_of_wipes_and_replacements_loses_a_count() {
     }
 }
 
-/// No machine that is present has heard of the recovery, so this looks like a power cut and one lost disk.
+#[test]
+fn a_recovery_outlasts_every_machine_that_took_part() {
+    the_absent_machines_return_beside(|lab| lab.add_machine(0));
+}
+
+/// A simulated machine has nowhere to note the recovery, so this looks like a power cut and one lost disk.
 #[test]
 #[should_panic(expected = "the old history serves")]
-fn known_issue_a_recovery_outlasts_every_machine_that_took_part() {
+fn known_issue_a_recovery_outlasts_the_disk_of_a_machine_that_could_not_note_it() {
+    the_absent_machines_return_beside(|lab| {
+        lab.wipe(&[0]);
+        0
+    });
+}
+
+fn the_absent_machines_return_beside(empty_machine: fn(&mut Lab) -> usize) {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     lab.kill(&ALL[1..]);
@@ -280,7 +292,7 @@ fn known_issue_a_recovery_outlasts_every_machine_that_took_part() {
     lab.recover(&recovered);
     lab.set(0, "key", "acknowledged");
     lab.kill(&recovered);
-    let present = [lab.add_machine(0), 1, 2, 3, 4];
+    let present = [empty_machine(&mut lab), 1, 2, 3, 4];
     lab.split(&[&present]);
     lab.start(&present);
     assert_eq!(lab.persist(3, "GET key"), None, "the old history serves");
