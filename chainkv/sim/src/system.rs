@@ -330,7 +330,7 @@ impl System for ChainKv {
         {
             self.record.learn(event, world.now());
         }
-        self.checks.observe_replaced(world, seen)
+        self.checks.observe_replaced(world, &self.record, seen)
     }
 
     fn observe_tool(

@@ -1,6 +1,8 @@
 //! How the checks follow what operators do: recoveries that may lose writes, and replaced machines.
 
+use super::Context;
 use super::{Checks, Watched, excuses, losses};
+use crate::record::Record;
 use crate::runbook::tools::{ANSWER_WAIT_MAX, ToolEvent};
 use chainkv_admin::Status;
 use chainkv_core::{CheckEvent, LineageId, Message, NODES};
@@ -100,6 +102,7 @@ impl Checks {
     pub fn observe_replaced(
         &mut self,
         world: &dyn Inspector,
+        record: &Record,
         seen: Observation<'_>,
     ) -> Result<(), Violation> {
         let old = world.old_machine();
@@ -112,6 +115,13 @@ impl Checks {
                 }
                 if let CheckEvent::ChainStarted(chain) = event {
                     self.leases.chain_started(world, &self.chains, old, chain)?;
+                    if self.watches_nodes {
+                        self.durability.chain_started(&Context {
+                            world,
+                            record,
+                            chains: &self.chains,
+                        })?;
+                    }
                 }
             }
             Observation::Sent { bytes, .. } if self.watches_nodes => {
