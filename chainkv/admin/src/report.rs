@@ -142,7 +142,8 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
                 format!(
                     "Every disk is BLANK, and node {nodes} may have copied only a part of the data."
                 ),
-                "Put a used disk back, or restore a backup. Then run `chainkv recover`.",
+                "Put a used disk back, or restore a backup. Then run `chainkv recover`.\n\
+                 If there is neither, `chainkv recover --keep NODE` goes on from that node's copy.",
             ),
             Wait::BlankDisks => (
                 format!(
@@ -155,7 +156,8 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             ),
             Wait::ReplacedProcess => (
                 format!(
-                    "All five nodes are needed, and node {nodes} was REPLACED while it hung, or has lost the data of a recovery."
+                    "All five nodes are needed, and node {nodes} was REPLACED: it is not the machine that served last.\n\
+                     Or else it has lost the data of another history, in which it served."
                 ),
                 "Bring back the machines that served last, which may hold the only copy of some writes.\n\
                  If they are lost for good, run `chainkv recover`.",
