@@ -13,3 +13,4 @@
 **Cost, and what is left.** Seven runs of the store with an ignored violation took 8.6 core-seconds, against 7.7 before. A wrong write hides the rest of its part, and four alike wrong reads hide its other reads. `RegisterClients::finish` is not given the plan, and so still stops at the first; `check` does not.
 
 **Test.** `an_ignored_violation_hides_no_later_one`, `an_ignored_stale_read_does_not_hide_a_refused_write` and `a_flood_of_one_contradiction_hides_no_other_and_its_consequences_are_not_listed`.
+`known_issue_a_wrong_write_hides_no_later_contradiction_on_its_key` is expected to fail.

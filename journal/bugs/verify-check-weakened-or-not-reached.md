@@ -13,3 +13,4 @@ Line coverage was rejected on paper, since the optimiser removes an assertion th
 A condition can still be weakened through a function that it calls. A system's own checks are covered only if they call `note_check`.
 
 **Test.** `changing_the_broken_assertions_condition_is_no_fix`, `a_check_that_runs_no_longer_make_proves_no_fix` and `a_run_names_the_terms_that_it_checked_and_the_assertions_that_held`.
+`known_issue_a_looser_limit_within_a_check_is_no_fix` is expected to fail.

@@ -132,3 +132,16 @@ fn a_flood_of_one_contradiction_hides_no_other_and_its_consequences_are_not_list
     let others = Vec::from_iter(behind.filter(|it| *it != Symptom::StaleRead));
     assert_eq!((first.symptom, &others[..]), (Symptom::StaleRead, &[Symptom::AppliedTwice][..]));
 }
+
+#[test]
+#[should_panic(expected = "the stale read is hidden")]
+fn known_issue_a_wrong_write_hides_no_later_contradiction_on_its_key() {
+    let history = &mut History::new(Bank);
+    done(history, Ask::Add(0, 3), &[3]);
+    done(history, Ask::Add(0, 1), &[1]);
+    done(history, Ask::Put(vec![0], 50), &[]);
+    done(history, Ask::Put(vec![0], 60), &[]);
+    done(history, Ask::Get(vec![0]), &[50]);
+    let found = all_contradictions(history, DEFAULT_BUDGET);
+    assert!(found.len() > 1, "the stale read is hidden: {found:?}");
+}
