@@ -1,6 +1,8 @@
 //! Random sequences of calls on the real host and the simulated one. Whatever the real one
 //! answers, the simulated one must answer under some luck.
 
+#![allow(clippy::disallowed_macros, reason = "a toy is given nothing when it boots")]
+
 use crate::lab::{Toy, plan, tell};
 use crate::say;
 use reprise::Rng;
