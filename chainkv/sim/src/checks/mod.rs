@@ -575,7 +575,8 @@ impl Checks {
         let checked = checked.or_else(|found| {
             if !found.kind().is_bug() {
                 let context = Context { world, record, chains: &self.chains };
-                refusals::check(&mut self.durability, &context)?;
+                // If this is ignored, the rest of the history is still in doubt.
+                world.reported(refusals::check(&mut self.durability, &context))?;
             }
             Err(found)
         });

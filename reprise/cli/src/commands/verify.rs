@@ -174,6 +174,14 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             answer.exit = Exit::Inconclusive;
         }
     }
+    // A check often comes with the code that breaks it.
+    if cx.bisect && seen.lacks_only_a_check() {
+        answer.exit = Exit::Clean;
+        answer.text += &show::paragraph(
+            "It cannot have this failure, so the bisection counts it as good. If the first bad \
+             commit only adds the check, the cause is older.",
+        );
+    }
     answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = (not_rerun + left_out).into();
     if left_out > 0 {
@@ -368,6 +376,9 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
                 (_, Source::Variation) => "",
                 (_, Source::Stretched) => {
                     " The variations pass, but longer faults or a pause bring it back."
+                }
+                (_, Source::Reaimed) => {
+                    " The variations pass, but it comes back if their faults strike at other calls."
                 }
                 (_, Source::Seed) => {
                     " The variations pass, but a seed still fails in the same way."

@@ -113,7 +113,9 @@ pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
 /// The numbers of calls that a plan's faults let pass before they fire.
 pub(crate) fn call_counts(plan: &mut Plan) -> impl Iterator<Item = &mut u32> {
     let counts = plan.faults.iter_mut().flat_map(|Fault { on, crash_point, .. }| {
-        [on.as_mut().map(|it| &mut it.after_calls), crash_point.as_mut().map(|it| &mut it.skip)]
+        let after_probe = on.as_mut().filter(|it| !it.probe.is_empty());
+        let awaited = crash_point.as_mut().filter(|it| it.before.is_some());
+        [after_probe.map(|it| &mut it.after_calls), awaited.map(|it| &mut it.skip)]
     });
     counts.flatten()
 }

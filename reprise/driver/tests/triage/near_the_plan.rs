@@ -2,12 +2,14 @@
 //! That must not bring blame, and what makes up for it must not clear a new bug.
 
 use crate::origin::{edited, failures};
-use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
+use crate::toy::{Bug, Toy, fault, fresh, plan, wipe_then_crash};
 use BugOrigin::{Inherited, Introduced, Undecided};
 use reprise_driver::runner::Run;
-use reprise_driver::triage::{BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError};
+use reprise_driver::triage::{
+    BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError, Verdict, verify,
+};
 use reprise_plan::{
-    Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Violation,
+    Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Trigger, Violation,
 };
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -20,13 +22,15 @@ struct Ruled {
     toy: Toy,
     catalog: Catalog,
     rule: Box<Rule>,
+    /// The numbers of a probe that only its failures hit, and of one that any fault leads to.
+    probes: [Option<usize>; 2],
 }
 
 type Rule = dyn Fn(&Fault, u64) -> bool + Sync;
 
 fn ruled(edit: u64, rule: impl Fn(&Fault, u64) -> bool + Sync + 'static) -> Ruled {
     let toy = edited(edit, &[]);
-    Ruled { catalog: toy.catalog().clone(), toy, rule: Box::new(rule) }
+    Ruled { catalog: toy.catalog().clone(), toy, rule: Box::new(rule), probes: [None; 2] }
 }
 
 impl Oracle for Ruled {
@@ -40,6 +44,11 @@ impl Oracle for Ruled {
         let mut run = self.toy.run(plan)?;
         run.trace_hash.0 = self.toy.edit;
         run.failure = plan.faults.iter().any(|it| (self.rule)(it, draw)).then(stale);
+        for (probe, is_hit) in
+            self.probes.into_iter().zip([run.failure.is_some(), !plan.faults.is_empty()])
+        {
+            probe.inspect(|&it| run.outcome.as_mut().unwrap().probe_hits[it] = is_hit.into());
+        }
         Ok(run)
     }
 }
@@ -172,6 +181,81 @@ fn moving_an_old_bug_to_another_node_does_not_clear_a_new_one_on_a_third() {
         let origin = |nodes| origin([&on(0, &[0]), &on(edit, nodes)], &crash_for(1_000), edit);
         assert_eq!([origin(&[2]), origin(&[1, 2])], [Inherited, Undecided], "{edit}");
     }
+}
+
+#[test]
+fn a_bug_that_takes_the_place_of_a_fixed_one_is_told_by_a_probe_that_only_one_of_them_hits() {
+    let on = |node| {
+        let target = Target::Nodes(vec![NodeId(node)]);
+        ruled(node.into(), move |it, draw| draw < 500 && it.target == target)
+    };
+    let fault = Fault { crash_point: Some(CrashPoint::after_calls(9)), ..crash_for(1_000) };
+    for (of_base, of_head, expected) in [
+        ([Some(4), None], [Some(5), None], Undecided),
+        ([None, None], [Some(5), None], Undecided),
+        ([Some(4), None], [None, None], Undecided),
+        ([Some(4), None], [Some(4), None], Inherited),
+        ([None, Some(4)], [None, Some(5)], Inherited),
+    ] {
+        for [mut base, mut head] in [[on(1), on(2)], [windows(0, &[3]), windows(1, &[7, 8, 9])]] {
+            (base.probes, head.probes) = (of_base, of_head);
+            assert_eq!(origin([&base, &head], &fault, 0), expected, "{of_base:?} {of_head:?}");
+        }
+    }
+}
+
+fn after_probe(probe: &str, after_calls: u32) -> Fault {
+    let on = Some(Trigger { probe: probe.into(), after_calls, ..Trigger::default() });
+    Fault { on, ..crash_for(1_000) }
+}
+
+#[test]
+fn adding_the_probe_from_which_a_plan_counts_is_blamed_only_if_the_base_lacks_the_bug() {
+    fn is_counted(fault: &Fault) -> bool {
+        fault.on.iter().any(|it| it.after_calls == 4)
+    }
+    type Meets = fn(&Fault) -> bool;
+    let at_a_crash_point: Meets =
+        |it| is_counted(it) || it.crash_point == Some(CrashPoint::after_calls(3));
+    let cases: [([Meets; 2], _); 3] = [
+        ([at_a_crash_point; 2], Inherited),
+        ([|_| false, at_a_crash_point], Introduced),
+        ([is_counted; 2], Undecided),
+    ];
+    for (rules, expected) in cases {
+        let [base, mut head] =
+            [0, 1].map(|it| ruled(it as u64, move |fault, draw| draw < 500 && rules[it](fault)));
+        head.catalog.probes.push(SiteInfo { name: "new".into(), location: String::new() });
+        assert_eq!(origin([&base, &head], &after_probe("new", 4), 0), expected);
+    }
+}
+
+fn verdict([before, after]: [&Ruled; 2], fault: &Fault) -> Verdict {
+    let plan = failure_of_the_change([after, before], fault, 0).plan;
+    verify(Some(before), after, &plan, None, 512, fresh(Vec::new())).unwrap().verdict
+}
+
+#[test]
+fn adding_or_removing_calls_before_a_bug_is_no_fix() {
+    let window = |calls: Option<u32>| {
+        let counts = move |it: &Fault| it.on.iter().any(|it| Some(it.after_calls) == calls);
+        ruled(0, move |it, draw| draw < 500 && counts(it))
+    };
+    let verdict =
+        |calls| verdict([&window(Some(4)), &window(calls)], &after_probe("checkpoint", 4));
+    assert_eq!([0, 6, 16, 34, 200].map(Some).map(verdict), [Verdict::NotFixed; 5]);
+    assert_eq!(verdict(None), Verdict::Fixed);
+}
+
+#[test]
+fn renaming_the_call_that_a_plan_waits_for_is_no_fix() {
+    let before = |call: &str| Some(CrashPoint { before: Some(call.into()), ..Default::default() });
+    let [old, new] = ["sync old", "sync new"].map(|call| {
+        let points = [before(call), Some(CrashPoint::after_calls(2))];
+        ruled(0, move |it, draw| draw < 500 && points.contains(&it.crash_point))
+    });
+    let fault = Fault { crash_point: before("sync old"), ..crash_for(1_000) };
+    assert_eq!(verdict([&old, &new], &fault), Verdict::NotFixed);
 }
 
 #[test]

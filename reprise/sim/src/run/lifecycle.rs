@@ -51,6 +51,7 @@ impl Simulation<'_, '_> {
         }
         host.leave();
         self.world.machine(node).is_never_frozen = self.processes.is_never_frozen(node);
+        self.world.pause_after_boot(node);
         self.watch_roles(node, !first);
         self.compare_state(node);
         self.states[node.index()] = None;

@@ -92,6 +92,16 @@ pub(super) fn kills_in_place(action: &Action) -> bool {
     matches!(action, Action::Crash | Action::PowerLoss)
 }
 
+fn ends_process(action: &Action) -> bool {
+    use FaultKind::*;
+    kills_in_place(action)
+        || matches!(action.kind(), Wipe | Rollback | LoadDisk | Upgrade | Downgrade | Reconfigure)
+}
+
+fn pauses(action: &Action) -> bool {
+    matches!(action, Action::Pause | Action::Suspend | Action::Freeze)
+}
+
 impl World<'_> {
     pub(super) fn schedule_faults(&mut self) {
         for (index, fault) in self.plan.faults.iter().enumerate() {
@@ -379,12 +389,24 @@ impl World<'_> {
 
     /// Pauses or kills a process between two of its handlers.
     pub fn land(&mut self, fault: usize, node: NodeId) {
-        match self.faults[fault].fault.action {
-            Action::Pause | Action::Suspend | Action::Freeze => {
-                self.freeze(fault, node, self.now);
-            }
-            _ => self.schedule(self.now, Due::Kill { node, fault: Some(fault) }),
+        if pauses(&self.faults[fault].fault.action) {
+            self.freeze(fault, node, self.now);
+        } else {
+            self.schedule(self.now, Due::Kill { node, fault: Some(fault) });
         }
+    }
+
+    /// Faults fire before the boots of their moment. A pause that was placed exactly there is meant for the
+    /// new process, unless a later fault has ended the one that it paused.
+    pub fn pause_after_boot(&mut self, node: NodeId) {
+        let struck = |it: &FaultState<'_>| it.from == self.now && it.nodes.contains(node);
+        let restarts = |it: &FaultState<'_>| struck(it) && ends_process(&it.fault.action);
+        let first = self.faults.iter().rposition(restarts).unwrap_or(0);
+        let due = Vec::from_iter((first..self.faults.len()).filter(|&index| {
+            let Fault { on, crash_point, action, .. } = self.faults[index].fault;
+            struck(&self.faults[index]) && pauses(action) && on.is_none() && crash_point.is_some()
+        }));
+        due.into_iter().for_each(|fault| self.land(fault, node));
     }
 
     /// Pauses, suspends or freezes a process, and returns when it wakes.

@@ -96,6 +96,12 @@ fn it_does_so_among_more_increments_of_unknown_outcome_than_a_search_can_order()
     let found =
         fires::<RefusesAmongUnknowns>(&plan, "linearizability", "refused write took effect");
     assert!(found.summary.contains("committed and executed"), "{}", found.summary);
+
+    let (property, symptom) = (found.property, found.symptom);
+    plan.report.properties = vec![property.clone()];
+    plan.report.ignore.push(reprise::plan::IgnoredSymptom { property, symptom });
+    let rest = crate::run::<crate::injected_bug::WithBug<RefusesAmongUnknowns>>(&plan).violation;
+    assert!(!rest.expect("an unchecked history passes").kind().is_bug());
 }
 
 #[test]

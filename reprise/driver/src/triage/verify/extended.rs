@@ -1,15 +1,17 @@
 //! The search for a bug that an edit has moved out of reach of its plan's variations.
 //!
 //! Doubling a timeout leaves a race in place, but the race then needs a longer fault, or one of
-//! another kind. So the new build also runs stretched variations, and whole seeds. Those may reach
-//! any bug, so a failure is set aside if it differs from the bug in question and the old build has
-//! it too. Every other failure keeps the verdict from being fixed.
+//! another kind. Adding disk calls leaves a window in place, but at another count of calls. So the new
+//! build also runs stretched and reaimed variations, and whole seeds. Those may reach any bug, so a
+//! failure is set aside if it differs from the bug in question and the old build has it too. Every
+//! other failure keeps the verdict from being fixed.
 //!
 //! Neither a probe nor a wording excuses a recorded failure. The catches all descend from one plan, so
 //! they share the probes and the words of one way to the bug, which may have others.
 //!
 //! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
 
+use super::aims::near_catches;
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
 use super::queue::{Queue, run_ahead};
@@ -32,7 +34,7 @@ use std::collections::BTreeSet;
 const ROUND: usize = 32;
 /// So many jobs get through a round with little waiting for its longest run.
 const JOBS_PER_ROUND: usize = 4;
-/// The simulated events that stretched variations may use, and as many again for fresh seeds.
+/// The simulated events that each source of plans may use, apart from the recorded failures.
 const EVENTS_MAX: u64 = 20_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
@@ -101,6 +103,8 @@ impl<'a> ExtendedSearch<'a> {
                 with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
         self.seen.stretched = self.try_plans(Source::Stretched, Queue::new(stretched), false)?;
+        let reaimed = Queue::new(near_catches(trials));
+        self.seen.stretched += self.try_plans(Source::Reaimed, reaimed, false)?;
         let (mut recorded, mut fresh) = (Queue::new(seeds.recorded), Queue::new(seeds.fresh));
         // A few long seeds would leave most jobs idle.
         if after.jobs() >= JOBS_PER_ROUND && self.seen.verdict != Verdict::NotFixed {
@@ -276,12 +280,13 @@ impl<'a> ExtendedSearch<'a> {
         if self.lacked_feature(&new).is_some() {
             return self.judge_other(source, plan, new);
         }
-        let has_other_needs = source == Source::Seed && self.has_other_needs(&plan, &new.run)?;
+        let has_other_needs =
+            source != Source::Stretched && self.has_other_needs(&plan, &new.run)?;
         // A seed that shares no more than the symptom, or has other needs, could be any bug.
         let is_probe = |feature: &Difference| matches!(feature, Difference::Probe(_));
         let shares_probes = self.required.iter().any(is_probe)
             && !self.required.iter().any(|feature| new.missing.contains(feature));
-        let is_same_bug = source == Source::Stretched || (shares_probes && !has_other_needs);
+        let is_same_bug = (source != Source::Seed || shares_probes) && !has_other_needs;
         let verdict = if is_same_bug { Verdict::NotFixed } else { Verdict::Inconclusive };
         self.hold_against(verdict, source, plan, new.run);
         Ok(())

@@ -1,5 +1,6 @@
 //! Runs a changed build's plans on its base, which may not know all that they name.
 
+use super::aims::timed;
 use super::origin::Change;
 use crate::runner::Run;
 use crate::triage::{Oracle, TriageError};
@@ -35,15 +36,11 @@ impl Lenient<'_> {
         }
         if !lost_aim.is_empty() {
             // Such a fault strikes when and where it did on the changed build.
-            let outcome = self.0.head.run(original)?.outcome;
+            let run = self.0.head.run(original)?;
             for index in lost_aim {
-                let effect = outcome.as_ref().and_then(|it| it.faults.get(index));
-                let fault = &mut plan.faults[index];
-                fault.on = None;
-                fault.at = effect.and_then(|it| it.struck).unwrap_or(original.calm_at);
-                fault.target = Target::Nodes(effect.map_or(Vec::new(), |it| it.nodes.clone()));
-                if let Some(far_side) = fault.action.far_side_mut() {
-                    far_side.take_if(|it| names_the_prober(it));
+                match timed(&plan, index, &run) {
+                    Some(fault) => plan.faults[index] = fault,
+                    None => plan.faults[index].target = Target::Nodes(Vec::new()),
                 }
             }
         }
@@ -157,14 +154,6 @@ impl Lenient<'_> {
             _ => (action.pick_mut().and_then(|pick| pick.kind.as_mut()))
                 .is_none_or(|kind| self.adapt(kind, MESSAGES)),
         }
-    }
-}
-
-fn names_the_prober(target: &Target) -> bool {
-    match target {
-        Target::AnyOf(targets) => targets.iter().any(names_the_prober),
-        Target::AllBut(target) => names_the_prober(target),
-        _ => *target == Target::Prober,
     }
 }
 

@@ -8,20 +8,23 @@
 //! - `population` chooses the variations, to make the old build fail often.
 //! - `comparison` runs them, and weighs the failures of the two builds.
 //! - `unreported` does the same for the failures that the plan leaves out.
-//! - `extended` then tries longer faults, recorded failures and fresh seeds on the new build.
+//! - `extended` then tries longer faults, other `aims`, recorded failures and fresh seeds on the new build.
 //! - `unchecked` notices if that build passes only because it checks less.
 
+mod aims;
 mod blame;
 mod comparison;
 pub(super) mod deleted_check;
 mod duel;
 mod extended;
 mod lenient;
+mod new_probes;
 mod no_verdict;
 pub(super) mod origin;
 mod places;
 mod population;
 mod queue;
+mod roads;
 mod search;
 mod twins;
 mod unchecked;
@@ -63,7 +66,7 @@ pub struct Verification {
     pub after: Tally,
     /// The failure that speaks against the fix, if any does.
     pub counterexample: Option<Counterexample>,
-    /// How many variations with longer faults or added pauses the new build ran afterwards.
+    /// How many variations with longer faults, added pauses or other aims the new build ran afterwards.
     pub stretched: usize,
     /// How many whole seeds it ran after those, recorded failures included.
     pub seeds: usize,
@@ -73,6 +76,16 @@ pub struct Verification {
     pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
     pub cpu: Duration,
+}
+
+impl Verification {
+    /// Whether only a check that the new build lacks keeps the verdict from being fixed.
+    pub fn lacks_only_a_check(&self) -> bool {
+        self.unchecked_property.is_some()
+            && self.counterexample.is_none()
+            && !self.was_stopped
+            && self.before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED)
+    }
 }
 
 /// The conclusion of a verification.
@@ -128,9 +141,11 @@ pub enum Source {
     Unreported,
     /// A variation with much longer faults or an added pause.
     Stretched,
+    /// A variation whose faults strike at other calls.
+    Reaimed,
     /// A whole seed, fresh or recorded.
     Seed,
-    /// Either of the last two, if it fails in a way that the old build was not seen to.
+    /// Any of the last three, if it fails in a way that the old build was not seen to.
     NewFailure,
     /// A recorded failure, if another bug keeps it from running to its end.
     CutShort,

@@ -36,7 +36,7 @@ pub enum BugOrigin {
 pub enum Doubt {
     /// The base fails so too, less often or under other plans.
     BaseFailsToo,
-    /// The base lacks the check, or an operation or a `buggify!` site of the plan.
+    /// The base lacks the check, or an operation, a probe or a `buggify!` site of the plan.
     BaseCannotShow,
 }
 
@@ -77,7 +77,11 @@ impl Change<'_> {
             FailureKind::Nondeterminism => Change { base: &checking[0], head: &checking[1] },
             _ => Change { base: &base, ..*self },
         };
-        match change.judge(known, base.cannot_show(&known.plan, &known.failure)) {
+        let judged = change.judge(known, base.cannot_show(&known.plan, &known.failure));
+        match judged.and_then(|found| match found.origin {
+            BugOrigin::Inherited => Ok(found),
+            _ => change.allow_for_new_probes(known, found),
+        }) {
             Err(TriageError::Run(RunError::Invalid(_))) => {
                 Ok(Attribution::without_variations(BugOrigin::Undecided))
             }
@@ -95,7 +99,11 @@ impl Change<'_> {
         })
     }
 
-    fn judge(&self, known: &ShrunkFailure, is_blind: bool) -> Result<Attribution, TriageError> {
+    pub(super) fn judge(
+        &self,
+        known: &ShrunkFailure,
+        is_blind: bool,
+    ) -> Result<Attribution, TriageError> {
         let (duel, attribution) = self.duel(known)?;
         if attribution.origin == BugOrigin::Inherited {
             return Ok(attribution);
@@ -179,8 +187,8 @@ impl fmt::Display for Attribution {
                         ", but the base can fail so too; this is an old bug made likelier, or a new \
                          one like it",
                     Some(Doubt::BaseCannotShow) =>
-                        ", which lacks the check, an operation or a `buggify!` site, and so could \
-                         not show even an old bug",
+                        ", which lacks the check, an operation, a probe or a `buggify!` site, and \
+                         so could not show even an old bug",
                     None => "",
                 }
             ),

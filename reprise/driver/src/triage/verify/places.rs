@@ -2,12 +2,16 @@
 //!
 //! A plan's faults are aimed at each such *place* in turn, on both builds. A bug that has moved leaves
 //! the change with as many failing places as the base. A new one adds a place, wherever the old one went.
+//! If the old one was fixed, only their `roads` tell the two apart.
 
+use super::aims::{Place, groups_of_counts};
 use super::duel::{Duel, STAGE_EVENTS, cost, is_positive, is_shown};
 use super::origin::Change;
+use super::roads::Roads;
 use crate::triage::TriageError;
+use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::{KeyedRng, call_counts, renumber, reroll};
+use crate::triage::vary::{KeyedRng, reroll};
 use reprise_plan::{NodeId, Plan};
 use std::cell::Cell;
 use std::ops::Range;
@@ -43,25 +47,6 @@ pub(super) enum Elsewhere {
     Moved,
 }
 
-#[derive(Clone)]
-enum Place {
-    /// Each node's new number.
-    Nodes(Vec<NodeId>),
-    /// What is added to these of the plan's counts of calls.
-    Calls(Range<usize>, i32),
-}
-
-impl Place {
-    fn aim(&self, mut plan: Plan) -> Plan {
-        match self {
-            Place::Nodes(nodes) => plan.faults.iter_mut().for_each(|it| renumber(it, nodes)),
-            Place::Calls(which, more) => (call_counts(&mut plan).take(which.end).skip(which.start))
-                .for_each(|it| *it = it.saturating_add_signed(*more)),
-        }
-        plan
-    }
-}
-
 /// Places of one sort, and the runs at them.
 struct Sweep {
     places: Vec<Place>,
@@ -69,6 +54,7 @@ struct Sweep {
     own: usize,
     /// For each luck, whether the change failed at each place, and whether the base did.
     passes: Vec<[Vec<bool>; 2]>,
+    roads: [Roads; 2],
 }
 
 impl Change<'_> {
@@ -89,6 +75,10 @@ impl Change<'_> {
 }
 
 impl Sweep {
+    fn new(places: Vec<Place>, own: usize) -> Sweep {
+        Sweep { places, own, passes: Vec::new(), roads: Default::default() }
+    }
+
     fn of_nodes(plan: &Plan, nodes: u8) -> Sweep {
         let mut nodes = Vec::from_iter((0..nodes).map(NodeId));
         let (mut places, mut seen) = (Vec::new(), Vec::new());
@@ -102,20 +92,18 @@ impl Sweep {
             }
             nodes.sort_by_cached_key(|_| rng.roll());
         }
-        Sweep { places, own: 0, passes: Vec::new() }
+        Sweep::new(places, 0)
     }
 
     /// One for each of the plan's counts, and one for all of them together.
     fn of_calls(plan: &Plan) -> Vec<Sweep> {
-        let counts = Vec::from_iter(call_counts(&mut plan.clone()).map(|it| *it));
-        let all = (counts.len() > 1).then_some(0..counts.len());
-        let sweep = |which: Range<usize>| {
-            let most = counts[which.clone()].iter().max().map_or(0, |&it| it.min(CALLS_MAX));
+        let sweep = |(which, most): (Range<usize>, u32)| {
+            let most = most.min(CALLS_MAX);
             let shifts = -(most as i32)..=(most + CALLS_MIN).min(CALLS_MAX) as i32;
             let places = shifts.map(|more| Place::Calls(which.clone(), more)).collect();
-            Sweep { places, own: most as usize, passes: Vec::new() }
+            Sweep::new(places, most as usize)
         };
-        (0..counts.len()).map(|it| it..it + 1).chain(all).map(sweep).collect()
+        groups_of_counts(plan).into_iter().map(sweep).collect()
     }
 
     fn run(&mut self, change: &Change<'_>, duel: &Duel<'_>) -> Result<(), TriageError> {
@@ -125,12 +113,14 @@ impl Sweep {
         let mut plans = parents.cycle().zip(0..).map(|(parent, luck)| reroll(parent, luck));
         let (builds, own) = ([change.head, change.base], self.own);
         let (mut live, events) = (Vec::from_iter(0..self.places.len()), Cell::new(0));
-        let failing = |sweep: &Sweep, side: usize, plan: &Plan, places: &[usize]| {
+        let failing = |sweep: &mut Sweep, side: usize, plan: &Plan, places: &[usize]| {
             let plans = Vec::from_iter(places.iter().map(|&it| sweep.places[it].aim(plan.clone())));
             let mut failed = vec![false; sweep.places.len()];
             for (&place, run) in places.iter().zip(run_all(builds[side], &plans)?.runs) {
-                events.update(|it| it + run.as_ref().filter(|_| side == BASE).map_or(0, cost));
-                failed[place] = run.is_some_and(|it| is_shown(&duel.failure, &it));
+                let Some(run) = run else { continue };
+                events.update(|it| it + if side == BASE { cost(&run) } else { 0 });
+                failed[place] = is_shown(&duel.failure, &run);
+                sweep.roads[side].add(builds[side].catalog(), place, &run, failed[place]);
             }
             Ok::<_, TriageError>(failed)
         };
@@ -145,8 +135,8 @@ impl Sweep {
         while goes_on(self, tried.len() * live.len(), 1)
             && let Some(plan) = plans.next()
         {
-            self.passes
-                .push([failing(self, HEAD, &plan, &[own])?, failing(self, BASE, &plan, &live)?]);
+            let pass = [failing(self, HEAD, &plan, &[own])?, failing(self, BASE, &plan, &live)?];
+            self.passes.push(pass);
             tried.push(plan);
         }
         // Past its end, a window of calls may give way to the next, which makes its edge faint.
@@ -162,9 +152,13 @@ impl Sweep {
         while goes_on(self, runs, CONFIRMING_FACTOR)
             && let Some(plan) = plans.next()
         {
-            self.passes
-                .push([failing(self, HEAD, &plan, &live)?, failing(self, BASE, &plan, &live)?]);
+            let pass = [failing(self, HEAD, &plan, &live)?, failing(self, BASE, &plan, &live)?];
+            self.passes.push(pass);
             runs += live.len();
+        }
+        let faultless = Plan { faults: Vec::new(), ..duel.plan().clone() };
+        for (roads, build) in self.roads.iter_mut().zip(builds) {
+            roads.faultless = probes(build.catalog(), &build.run(&faultless)?);
         }
         Ok(())
     }
@@ -197,7 +191,9 @@ impl Sweep {
             others[side].iter().filter(|&&it| failed[it]).count() as i64
         };
         let has_more = holds(&|head, base| count(HEAD, head) - count(BASE, base));
-        has_come && (has_left || has_grown) && !is_likelier && !has_more
+        let [head, base] = &self.roads;
+        let is_another = head.has_own(own, base, former) || base.has_own(former, head, own);
+        has_come && (has_left || has_grown) && !is_likelier && !has_more && !is_another
     }
 
     /// The places at which a build fails. Neighbouring counts of calls are one window, since an edit that

@@ -8,8 +8,10 @@ use crate::{AllowedLoss, Era, Span, Standing, Violation};
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Each wrong result that is set aside costs another search.
-const SET_ASIDE_MAX: usize = 64;
+/// Each wrong result that is set aside costs another search. So many are made in any history, and more
+/// while they cover fewer calls in all than the next.
+const SET_ASIDE_MIN: usize = 64;
+const SEARCHED_CALLS_MAX: usize = 1_000_000;
 
 /// Gives a violation back if it is reported, or else says whether to look for others behind it.
 type GoesPast<'a> = &'a dyn Fn(Violation) -> Result<bool, Violation>;
@@ -183,21 +185,22 @@ impl Checker<'_> {
     }
 
     /// After a violation that is not reported, the calls with that result count as unanswered.
+    /// If that does not get to the end of the history, the run has no verdict.
     fn check(&self, calls: &[Option<Call>]) -> Result<(), Violation> {
         let mut calls = Cow::Borrowed(calls);
-        for round in 0..=SET_ASIDE_MAX {
+        for _ in 0..=SET_ASIDE_MIN.max(SEARCHED_CALLS_MAX / calls.len().max(1)) {
             let present = Vec::from_iter(calls.iter().map(Option::as_ref));
             let (violation, culprit) = match self.find_violation(&present) {
                 Ok(Some(found)) => self.narrow(&present, found),
-                Err(TooHard) if round == 0 => {
+                Err(TooHard) => {
                     let summary = "The history was too hard to check. Write each value only once, \
                                    and have fewer calls open on one key.";
                     return self.unsupported("history too hard", summary);
                 }
-                Ok(None) | Err(TooHard) => break,
+                Ok(None) => return Ok(()),
             };
             if !(self.goes_past)(violation)? {
-                break;
+                return Ok(());
             }
             let wrong = culprit.found();
             for call in calls.to_mut().iter_mut().flatten().filter(|it| it.id >= culprit.id) {
@@ -209,7 +212,9 @@ impl Checker<'_> {
                 }
             }
         }
-        Ok(())
+        let summary = "The history has so many ignored violations that the rest of it was not \
+                       checked. Fix that bug, or make fewer calls in a run.";
+        self.unsupported("too many ignored violations", summary)
     }
 
     fn narrow(&self, calls: &[Option<&Call>], found: (Violation, Call)) -> (Violation, Call) {
@@ -318,6 +323,23 @@ mod tests {
         assert!(check_ignoring(&first, &calls[..3]).is_ok());
         assert_eq!(check_ignoring(&first, &calls).unwrap_err().symptom, "stale read");
         assert_eq!(check_ignoring("stale read", &calls).unwrap_err().symptom, first);
+    }
+
+    #[test]
+    fn what_follows_many_ignored_violations_is_reported_or_has_no_verdict() {
+        let behind = |stale_reads, other_calls| {
+            let lines = (0..stale_reads).map(|n| [format!("write k {}", n + 1), format!("ok {n}")]);
+            let lines = Vec::from_iter(lines);
+            let mut calls = vec![("write k 0", "ok")];
+            calls.extend(
+                lines.iter().flat_map(|[write, old]| [(&**write, "ok"), ("read k", &**old)]),
+            );
+            calls.extend(vec![("read other", "ok nil"); other_calls]);
+            calls.extend([("write k last", "ok"), ("read k", "ok junk")]);
+            check_ignoring("stale read", &calls).unwrap_err()
+        };
+        assert_eq!(behind(70, 0).symptom, behind(0, 0).symptom);
+        assert_eq!(behind(70, 16_000).symptom, "too many ignored violations");
     }
 
     #[test]
