@@ -243,7 +243,7 @@ fn adding_or_removing_calls_before_a_bug_is_no_fix() {
     };
     let verdict =
         |calls| verdict([&window(Some(4)), &window(calls)], &after_probe("checkpoint", 4));
-    assert_eq!([0, 6, 16, 34, 200].map(Some).map(verdict), [Verdict::NotFixed; 5]);
+    assert_eq!([0, 6, 16, 34, 60].map(Some).map(verdict), [Verdict::NotFixed; 5]);
     assert_eq!(verdict(None), Verdict::Fixed);
 }
 

@@ -123,6 +123,7 @@ impl<'a> ExtendedSearch<'a> {
 
     /// Runs plans until one shows the bug or the allowance is spent, and says how many ran. The
     /// allowance is [`EVENTS_MAX`], but recorded failures have no limit while the fix stands.
+    /// Nor have reaimed variations, until they are as many as the others, since each tries one place.
     fn try_plans(
         &mut self,
         source: Source,
@@ -131,8 +132,9 @@ impl<'a> ExtendedSearch<'a> {
     ) -> Result<usize, TriageError> {
         let (mut tried, mut events) = (0, 0);
         self.shrinks_left = SHRINKS_MAX;
+        let least = if source == Source::Reaimed { self.comparison.variations() } else { 0 };
         while match self.seen.verdict {
-            Verdict::Fixed => are_recorded || events < EVENTS_MAX,
+            Verdict::Fixed => are_recorded || tried < least || events < EVENTS_MAX,
             Verdict::Inconclusive => events < EVENTS_MAX,
             Verdict::NotFixed => false,
         } {
@@ -143,7 +145,7 @@ impl<'a> ExtendedSearch<'a> {
                 let likely = match each {
                     _ if are_recorded => usize::MAX,
                     0 => 1,
-                    each => (EVENTS_MAX - events).div_ceil(each) as usize,
+                    each => EVENTS_MAX.saturating_sub(events).div_ceil(each).max(1) as usize,
                 };
                 let rounds = likely.min(after.jobs().div_ceil(JOBS_PER_ROUND));
                 self.seen.cpu += run_ahead(after, &mut [&mut queue], rounds * ROUND)?;

@@ -37,7 +37,8 @@ impl Roads {
     }
 
     /// Whether the failures at `place` all hit a probe that none of the other build's hit at theirs. It must
-    /// depend on where the faults strike, or the edit may merely have added it to a common path.
+    /// depend on where the faults strike, or the edit may merely have added it to a common path. And the
+    /// other build must miss it at `place`, or it belongs to the place and not to the bug.
     pub fn has_own(&self, place: usize, other: &Roads, other_place: usize) -> bool {
         let Some((own, others)) = self.failures.get(&place).zip(other.failures.get(&other_place))
         else {
@@ -50,6 +51,7 @@ impl Roads {
                 && !others.probes.contains_key(probe)
                 && !self.faultless.contains(probe)
                 && self.runs.values().any(is_missed)
+                && other.runs.get(&place).is_none_or(is_missed)
         })
     }
 }

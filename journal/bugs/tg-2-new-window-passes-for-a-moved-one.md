@@ -1,0 +1,9 @@
+# tg-2: the gate took a new window of calls for an old one that had moved
+
+**Found by** the outside check of local verdicts, at 86e1cf8b.
+
+**How it showed.** A change closed a window of one call and opened one of twelve, with its own probe. 2 of 10 gates passed.
+
+**Cause, fix and test.** Those of [tg-3](tg-3-new-bug-passes-for-a-moved-one.md).
+
+**What is left.** A new window at the very same counts as the old one. Its runs are those of an edit that only adds a probe.
