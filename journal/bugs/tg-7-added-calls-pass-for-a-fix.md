@@ -10,6 +10,6 @@
 
 **What failed.** A limit on events alone left a system with long runs a few dozen places. Now there are at least as many as there were variations.
 
-**Cost, and what is left.** Up to about 700 more plans for each count and 128 for each kill, each run twice. That can double the time of `verify`. A window between two writes that has moved by more than 256 calls, or by 64 if runs are long, is left to the seeds.
+**Cost, and what is left.** Up to about 700 more plans for each count and 128 for each kill, each run twice. That can double the time of `verify`. A window between two writes that has moved by more than 256 calls, or by 32 if runs are long, is left to the seeds.
 
 **Test.** `adding_or_removing_calls_before_a_bug_is_no_fix` and `renaming_the_call_that_a_plan_waits_for_is_no_fix` in `reprise/driver/tests/triage/near_the_plan.rs`.

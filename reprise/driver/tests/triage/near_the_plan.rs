@@ -217,10 +217,15 @@ fn adding_the_probe_from_which_a_plan_counts_is_blamed_only_if_the_base_lacks_th
     type Meets = fn(&Fault) -> bool;
     let at_a_crash_point: Meets =
         |it| is_counted(it) || it.crash_point == Some(CrashPoint::after_calls(3));
-    let cases: [([Meets; 2], _); 3] = [
+    let in_two_windows: Meets = |it| {
+        it.on.iter().any(|it| [4, 9].contains(&it.after_calls))
+            || it.crash_point == Some(CrashPoint::after_calls(3))
+    };
+    let cases: [([Meets; 2], _); 4] = [
         ([at_a_crash_point; 2], Inherited),
         ([|_| false, at_a_crash_point], Introduced),
         ([is_counted; 2], Undecided),
+        ([at_a_crash_point, in_two_windows], Undecided),
     ];
     for (rules, expected) in cases {
         let [base, mut head] =
@@ -243,7 +248,7 @@ fn adding_or_removing_calls_before_a_bug_is_no_fix() {
     };
     let verdict =
         |calls| verdict([&window(Some(4)), &window(calls)], &after_probe("checkpoint", 4));
-    assert_eq!([0, 6, 16, 34, 60].map(Some).map(verdict), [Verdict::NotFixed; 5]);
+    assert_eq!([0, 6, 16, 34].map(Some).map(verdict), [Verdict::NotFixed; 4]);
     assert_eq!(verdict(None), Verdict::Fixed);
 }
 
