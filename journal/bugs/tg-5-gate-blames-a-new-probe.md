@@ -6,7 +6,7 @@
 
 **Cause.** The plan counted calls from the new probe. The base got a timed fault instead, which lost its place within the handler.
 
-**Fix.** Before such a plan fails the gate, its fault is aimed without the probe: by time, by crash points, and by the salts of a timed fault. One that strikes and fails on the change at the same times, by the same probes, is then judged on both builds, unless two windows of calls do so. If the base fails under any of them, or the change under none, there is no blame (`verify/new_probes.rs`).
+**Fix.** Before such a plan fails the gate, its fault is aimed without the probe: by time, by crash points, and by the salts of a timed fault. One that strikes and fails on the change at the same times, by the same probes, is then judged on both builds, unless two windows of calls do so. If the base fails under any of them, or none is like the original, there is no blame (`verify/new_probes.rs`).
 
 **What failed.** Demanding the same trace, which differs by the event in which the fault fires.
 

@@ -34,11 +34,11 @@ impl Change<'_> {
             let aims = self.other_aims(&plan, index)?;
             if find(self.base, &aims, |it| is_shown(failure, it))?.is_some() {
                 doubt = Some(Doubt::BaseFailsToo);
-            } else if find(self.head, &aims, |it| is_shown(failure, it))?.is_none() {
-                doubt = doubt.or(Some(Doubt::BaseCannotShow));
-                continue;
             }
-            plan = self.equivalent(&plan, index, &aims, failure)?.unwrap_or(plan);
+            match self.equivalent(&plan, index, &aims, failure)? {
+                Some(shared) => plan = shared,
+                None => doubt = doubt.or(Some(Doubt::BaseCannotShow)),
+            }
         }
         if plan.faults != known.plan.faults {
             let shared = ShrunkFailure { plan, variations: Variations::default(), ..known.clone() };
