@@ -6,6 +6,8 @@
 
 **Cause.** Faults fire before the boots of their moment. The pause found no process, yet counted as fired.
 
-**Fix.** A pause that is placed exactly at a boot takes effect straight after it. One that stops no process in any run fails the story. The order of events is as it was, so that stored plans keep their traces.
+**Fix.** A pause with a `crash_point`, as a story's has, waits for the boot if it finds no process. The order of events is as it was.
 
-**Test.** `a_pause_holds_a_node_that_is_just_booting_and_does_not_fire_on_one_that_is_down` in `reprise/driver/tests/harness.rs`.
+**Rejected.** Failing a story whose pause stops nothing. The store's random stories pause nodes that may be down.
+
+**Test.** `a_pause_holds_a_node_that_has_yet_to_boot` in `reprise/driver/tests/harness.rs`.

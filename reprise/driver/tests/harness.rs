@@ -182,15 +182,18 @@ fn a_storys_fault_strikes_before_its_next_step() {
 }
 
 #[test]
-fn a_pause_holds_a_node_that_is_just_booting_and_does_not_fire_on_one_that_is_down() {
+fn a_pause_holds_a_node_that_has_yet_to_boot() {
     let crashed = || Story::new().wait("1s").crash(0);
-    for booting in [Story::new(), crashed().restart(0), crashed().wait("1s").restart(0)] {
-        let paused = booting.pause(0).wait("2s");
+    for paused in [
+        Story::new().pause(0),
+        crashed().restart(0).pause(0),
+        crashed().wait("1s").restart(0).pause(0),
+        crashed().pause(0).wait("1s").restart(0),
+    ] {
+        let paused = paused.wait("2s");
         testbed().alone().expect_failure().check_story(&paused.clone().ask(0, "t", [1]), 0..1);
         testbed().alone().check_story(&paused.resume(0).ask(0, "t", [1]), 0..1);
     }
-    let idle = complaint(|| testbed().check_story(&crashed().wait("1s").pause(0), 0..1));
-    assert!(idle.contains("no process was running"), "{idle}");
 }
 
 #[test]

@@ -89,15 +89,11 @@ impl Schedule {
                 ));
             }
             let kind = fault.action.kind();
-            let reason = match fault.action {
-                Action::Pause | Action::Suspend | Action::Freeze => {
-                    "no process was running, or it was resumed at once"
-                }
-                _ if kind.is_io_error() => "no such call followed",
-                _ => continue,
-            };
-            if runs.iter().all(|run| run.faults[index].count == 0) {
-                return Err(format!("the {kind} at {} never fired: {reason}", fault.at));
+            if kind.is_io_error() && runs.iter().all(|run| run.faults[index].count == 0) {
+                return Err(format!(
+                    "the {kind} at {} never fired: no such call followed",
+                    fault.at
+                ));
             }
         }
         Ok(())

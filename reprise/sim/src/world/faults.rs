@@ -30,6 +30,8 @@ pub(crate) struct FaultState<'a> {
     pub(super) far_side: NodeSet,
     /// Those of `nodes` that it has already dealt with.
     pub(super) done: NodeSet,
+    /// Those that an exactly placed pause has found without a process.
+    awaited_boots: NodeSet,
     pub(super) active: bool,
     pub(super) from: u64,
     pub until: u64,
@@ -63,6 +65,7 @@ impl<'a> FaultState<'a> {
             nodes: NodeSet::default(),
             far_side: NodeSet::default(),
             done: NodeSet::default(),
+            awaited_boots: NodeSet::default(),
             active: false,
             from: 0,
             until: 0,
@@ -90,16 +93,6 @@ impl<'a> FaultState<'a> {
 /// Whether an action ends the process and leaves it its disk, so that the moment matters.
 pub(super) fn kills_in_place(action: &Action) -> bool {
     matches!(action, Action::Crash | Action::PowerLoss)
-}
-
-fn ends_process(action: &Action) -> bool {
-    use FaultKind::*;
-    kills_in_place(action)
-        || matches!(action.kind(), Wipe | Rollback | LoadDisk | Upgrade | Downgrade | Reconfigure)
-}
-
-fn pauses(action: &Action) -> bool {
-    matches!(action, Action::Pause | Action::Suspend | Action::Freeze)
 }
 
 impl World<'_> {
@@ -389,24 +382,28 @@ impl World<'_> {
 
     /// Pauses or kills a process between two of its handlers.
     pub fn land(&mut self, fault: usize, node: NodeId) {
-        if pauses(&self.faults[fault].fault.action) {
-            self.freeze(fault, node, self.now);
-        } else {
-            self.schedule(self.now, Due::Kill { node, fault: Some(fault) });
+        match self.faults[fault].fault.action {
+            Action::Pause | Action::Suspend | Action::Freeze => {
+                let is_down = self.machine(node).power != Power::Running;
+                if is_down && self.faults[fault].fault.crash_point.is_some() {
+                    self.faults[fault].awaited_boots.insert(node);
+                }
+                self.freeze(fault, node, self.now);
+            }
+            _ => self.schedule(self.now, Due::Kill { node, fault: Some(fault) }),
         }
     }
 
-    /// Faults fire before the boots of their moment. A pause that was placed exactly there is meant for the
-    /// new process, unless a later fault has ended the one that it paused.
+    /// Stops a new process for what is left of each pause that has waited for it.
     pub fn pause_after_boot(&mut self, node: NodeId) {
-        let struck = |it: &FaultState<'_>| it.from == self.now && it.nodes.contains(node);
-        let restarts = |it: &FaultState<'_>| struck(it) && ends_process(&it.fault.action);
-        let first = self.faults.iter().rposition(restarts).unwrap_or(0);
-        let due = Vec::from_iter((first..self.faults.len()).filter(|&index| {
-            let Fault { on, crash_point, action, .. } = self.faults[index].fault;
-            struck(&self.faults[index]) && pauses(action) && on.is_none() && crash_point.is_some()
-        }));
-        due.into_iter().for_each(|fault| self.land(fault, node));
+        for fault in 0..self.faults.len() {
+            let FaultState { awaited_boots, from, until, .. } = self.faults[fault];
+            if awaited_boots.contains(node) && self.now < until {
+                self.faults[fault].awaited_boots =
+                    awaited_boots.without([node].into_iter().collect());
+                self.freeze(fault, node, from);
+            }
+        }
     }
 
     /// Pauses, suspends or freezes a process, and returns when it wakes.
