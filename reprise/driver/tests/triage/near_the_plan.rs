@@ -204,6 +204,15 @@ fn a_bug_that_takes_the_place_of_a_fixed_one_is_told_by_a_probe_that_only_one_of
     }
 }
 
+/// Its runs are those of an edit that only adds a probe to the old bug's path.
+#[test]
+#[should_panic(expected = "it passes")]
+fn known_issue_a_bug_at_the_very_place_of_a_fixed_one_is_told_by_its_probe() {
+    let (base, head) = (windows(0, &[3]), Ruled { probes: [Some(5), None], ..windows(1, &[3]) });
+    let fault = Fault { crash_point: Some(CrashPoint::after_calls(3)), ..crash_for(1_000) };
+    assert_ne!(origin([&base, &head], &fault, 0), Inherited, "it passes");
+}
+
 fn after_probe(probe: &str, after_calls: u32) -> Fault {
     let on = Some(Trigger { probe: probe.into(), after_calls, ..Trigger::default() });
     Fault { on, ..crash_for(1_000) }
