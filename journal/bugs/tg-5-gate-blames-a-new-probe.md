@@ -12,6 +12,6 @@
 
 **Rejected.** Taking any aim that fails alike, since that can slip to an old bug beside a new one. Pairing a removed probe with an added one, since they may be unrelated.
 
-**Cost, and what is left.** Up to about 1,500 more runs for each such fault, and a second comparison. An old window between two writes, after a handler's first sync, is `undecided`.
+**Cost, and what is left.** Up to about 1,500 more runs for each such fault, and a second comparison. An old window with no crash point in it, as between a file's creation and its write, was `undecided` in 2 of 3 gates. Trying the salts from the time of the kill too did not change that.
 
 **Test.** `adding_the_probe_from_which_a_plan_counts_is_blamed_only_if_the_base_lacks_the_bug` in `reprise/driver/tests/triage/near_the_plan.rs`.
