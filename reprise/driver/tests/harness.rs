@@ -182,6 +182,21 @@ fn a_storys_fault_strikes_before_its_next_step() {
 }
 
 #[test]
+fn a_pause_holds_a_node_that_has_yet_to_boot() {
+    let crashed = || Story::new().wait("1s").crash(0);
+    for paused in [
+        Story::new().pause(0),
+        crashed().restart(0).pause(0),
+        crashed().wait("1s").restart(0).pause(0),
+        crashed().pause(0).wait("1s").restart(0),
+    ] {
+        let paused = paused.wait("2s");
+        testbed().alone().expect_failure().check_story(&paused.clone().ask(0, "t", [1]), 0..1);
+        testbed().alone().check_story(&paused.resume(0).ask(0, "t", [1]), 0..1);
+    }
+}
+
+#[test]
 fn a_live_story_that_would_prove_nothing_fails() {
     let told = |story: &Story| {
         let mut live = testbed().begin_story(1);

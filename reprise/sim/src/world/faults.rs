@@ -30,6 +30,8 @@ pub(crate) struct FaultState<'a> {
     pub(super) far_side: NodeSet,
     /// Those of `nodes` that it has already dealt with.
     pub(super) done: NodeSet,
+    /// Those that an exactly placed pause has found without a process.
+    awaited_boots: NodeSet,
     pub(super) active: bool,
     pub(super) from: u64,
     pub until: u64,
@@ -63,6 +65,7 @@ impl<'a> FaultState<'a> {
             nodes: NodeSet::default(),
             far_side: NodeSet::default(),
             done: NodeSet::default(),
+            awaited_boots: NodeSet::default(),
             active: false,
             from: 0,
             until: 0,
@@ -381,9 +384,25 @@ impl World<'_> {
     pub fn land(&mut self, fault: usize, node: NodeId) {
         match self.faults[fault].fault.action {
             Action::Pause | Action::Suspend | Action::Freeze => {
+                let is_down = self.machine(node).power != Power::Running;
+                if is_down && self.faults[fault].fault.crash_point.is_some() {
+                    self.faults[fault].awaited_boots.insert(node);
+                }
                 self.freeze(fault, node, self.now);
             }
             _ => self.schedule(self.now, Due::Kill { node, fault: Some(fault) }),
+        }
+    }
+
+    /// Stops a new process for what is left of each pause that has waited for it.
+    pub fn pause_after_boot(&mut self, node: NodeId) {
+        for fault in 0..self.faults.len() {
+            let FaultState { awaited_boots, from, until, .. } = self.faults[fault];
+            if awaited_boots.contains(node) && self.now < until {
+                self.faults[fault].awaited_boots =
+                    awaited_boots.without([node].into_iter().collect());
+                self.freeze(fault, node, from);
+            }
         }
     }
 
