@@ -1,6 +1,6 @@
 //! A finding's evidence, from the state directory and from the farm that the user has named.
 
-use crate::farm::{Farm, FarmRecords};
+use crate::farm::{Farm, FarmRecords, Whose, uncopied_hunts};
 use anyhow::{Result, ensure};
 use reprise_campaign::recheck::{
     Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records,
@@ -21,6 +21,8 @@ pub struct AllEvidence<'a> {
     pub only_on_farm: u64,
     /// Why the farm that the user has named could not be asked for its failures.
     pub farm_error: Option<String>,
+    /// If no farm is named, this state directory's hunts on one that may have more failures.
+    pub uncopied: Vec<String>,
 }
 
 impl<'a> AllEvidence<'a> {
@@ -31,15 +33,25 @@ impl<'a> AllEvidence<'a> {
         stored: Option<&StoredFinding>,
     ) -> Result<Self> {
         let (local, remote) = (Evidence(Vec::new()), Evidence(Vec::new()));
-        let mut all =
-            AllEvidence { state, local, farm: None, remote, only_on_farm: 0, farm_error: None };
+        let mut all = AllEvidence {
+            state,
+            local,
+            farm: None,
+            remote,
+            only_on_farm: 0,
+            farm_error: None,
+            uncopied: Vec::new(),
+        };
         let Some(stored) = stored else { return Ok(all) };
         all.local = Evidence::read(&mut state, &stored.finding.id)?;
         all.local.0.iter().try_for_each(|exhibit| check_plans(state, exhibit))?;
         let catalog = state.campaign(stored.campaign)?.catalog;
         all.farm_error = farm.and_then(|farm| all.outage(farm, stored));
         if let Some(farm) = farm.filter(|_| all.farm_error.is_none()) {
+            farm.await_grouping(&catalog.system, Whose::Everyones)?;
             all.add(FarmRecords::new(farm, catalog.clone()))?;
+        } else {
+            all.uncopied = uncopied_hunts(state, &all.local)?;
         }
         let mut at_hand = Covered::default();
         all.remote.occurrences().for_each(|it| at_hand.add_under_every_name(it));

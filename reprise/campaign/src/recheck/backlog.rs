@@ -4,6 +4,7 @@
 //! handed out in *parts*, which any core can run. See journal/bugs/kt-17-failure-outside-the-sample.md.
 
 use super::evidence::{Occurrence, Records, run_id};
+use super::run::REFUSED;
 use super::task::{PLAN_BYTES_MAX, size_of_plan};
 use super::{Recheck, RecheckTask};
 use crate::Profile;
@@ -191,7 +192,8 @@ impl Recheck {
         // A worker that was given up may yet answer for the sample.
         self.reproduced_as = self.reproduced_as.take().or(part.reproduced_as);
         self.outside = self.outside.take().or(part.outside);
-        self.error = self.error.take().or(part.error);
+        let error = part.error.filter(|why| self.gone_on.is_none() || why != REFUSED);
+        self.error = self.error.take().or(error);
         part.remaining.into_iter().for_each(|it| self.add_remaining(it, true));
     }
 }

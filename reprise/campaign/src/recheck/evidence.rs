@@ -43,6 +43,15 @@ impl<Campaign> Occurrence<Campaign> {
         self.finding.shrunk || self.finding.seeds == 0
     }
 
+    /// The findings whose earlier failures it takes over, given its campaign's rechecks.
+    pub(crate) fn takes_over<'a>(
+        &'a self,
+        rechecks: &'a [Recheck],
+    ) -> impl Iterator<Item = &'a FindingId> {
+        let remained = rechecks.iter().filter(|it| it.has_remained_as(&self.finding));
+        remained.map(|it| &it.id).chain(&self.finding.aliases).chain([&self.finding.id])
+    }
+
     pub(super) fn recorded(
         &self,
         with_plan: bool,
@@ -270,11 +279,10 @@ fn with_forerunners<R: Records>(
     let (mut all, mut next) = (records.occurrences(id)?, 0);
     let mut untaken = BTreeMap::from([(id.clone(), Vec::new())]);
     let mut taken = BTreeSet::from_iter(all.iter().map(|it| (it.campaign, it.name.clone())));
-    while let Some(Occurrence { campaign, finding, .. }) = all.get(next).cloned() {
+    while let Some(occurrence) = all.get(next).cloned() {
         next += 1;
-        let mut rechecks = records.failed_rechecks(campaign)?;
-        rechecks.retain(|it| it.has_remained_as(&finding));
-        for id in rechecks.iter().map(|it| &it.id).chain(&finding.aliases).chain([&finding.id]) {
+        let campaign = occurrence.campaign;
+        for id in occurrence.takes_over(&records.failed_rechecks(campaign)?) {
             if !untaken.contains_key(id) {
                 untaken.insert(id.clone(), records.occurrences(id)?);
             }

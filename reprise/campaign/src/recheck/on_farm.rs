@@ -53,6 +53,12 @@ impl OnFarm {
         }
     }
 
+    /// Takes in only what another tells of the occurrences that it has, and of the `others`.
+    pub fn update(&mut self, OnFarm { mut named, .. }: OnFarm, Covered(others): &Covered) {
+        named.retain(|name, _| self.named.contains_key(name) || others.contains_key(name));
+        self.merge(OnFarm { named, ..OnFarm::default() });
+    }
+
     /// Those that are not known to be among these.
     pub fn beyond(mut self, Covered(known): &Covered) -> OnFarm {
         for (name, failures) in &mut self.named {

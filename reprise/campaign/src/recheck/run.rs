@@ -17,6 +17,10 @@ use std::time::Duration;
 /// time, they are the same on every machine.
 const SAMPLE_EVENTS_MAX: u64 = 12_000_000;
 
+/// The error of an open finding's recheck that could not run something which has failed.
+pub(super) const REFUSED: &str = "this build refuses a plan that has failed, even within this \
+    hunt's profile; verify the fix apart from the edit that refuses it, or --ignore the finding";
+
 impl RecheckTask {
     /// Makes the runs, for a campaign with this goal. `charge` is told each run's CPU time, and says
     /// whether to go on. The result is of no use once it has said no.
@@ -89,7 +93,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             || goal.profile_ignores(&finding.failure_type)
             || !goal.selects(&finding.failure)
         {
-            self.recheck.backlog = Backlog::default();
+            (self.recheck.backlog, self.recheck.error) = (Backlog::default(), None);
         } else if self.is_met_here() {
             self.recheck.backlog.met_on = Some(self.runner.build().id().clone());
         }
@@ -129,6 +133,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn run_variations(&mut self) -> Result<bool, RunError> {
         let (variations, catalog) = (&self.task.finding.variations, self.catalog.clone());
         let (mut alike, gone_on) = (0, self.recheck.gone_on.clone());
+        let error = self.recheck.error.clone();
         for plan in variations.plans(&catalog) {
             if self.stopped || (alike == 0 && self.fails_by_another_hang()) {
                 break;
@@ -141,6 +146,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         }
         // A few that fail are a finding of their own, and do not reopen this one.
         self.recheck.gone_on = gone_on;
+        // Even the build that failed may refuse a variation.
+        self.recheck.error = error;
         Ok(false)
     }
 
@@ -262,6 +269,9 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         }
         if run.is_none() && first.is_none() {
             self.recheck.refused += 1;
+            if self.task.gone_on.is_none() {
+                self.recheck.error.get_or_insert(REFUSED.into());
+            }
             return Ok(false);
         }
         let last = run.as_ref().and_then(|it| it.failure.clone());

@@ -10,7 +10,7 @@ use crate::{CampaignId, Error, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A verdict of `fixed`.
 struct Fix {
@@ -119,25 +119,35 @@ impl State {
         catalog: &Catalog,
         at_hand: Covered,
     ) -> Result<OnFarm, Error> {
-        let (mut ids, mut copied, mut records) = (BTreeSet::new(), at_hand, self);
+        // Each name, with the last campaign that has taken over its failures.
+        let (mut ids, mut copied, mut records) = (BTreeMap::new(), at_hand, self);
         for occurrence @ Occurrence { campaign, finding, .. } in evidence.occurrences() {
-            ids.extend(finding.aliases.iter().chain([&finding.id]).cloned());
-            if self.origin(*campaign).is_none() {
-                continue;
+            let rechecks = records.failed_rechecks(*campaign)?;
+            for id in occurrence.takes_over(&rechecks) {
+                let last = ids.entry(id.clone()).or_insert(*campaign);
+                *last = (*campaign).max(*last);
             }
-            copied.add_under_every_name(occurrence);
-            let rechecks = records.failed_rechecks(*campaign)?.into_iter();
-            ids.extend(rechecks.filter(|it| it.has_remained_as(finding)).map(|it| it.id));
+            if self.origin(*campaign).is_some() {
+                copied.add_under_every_name(occurrence);
+            }
         }
+        let own = evidence.occurrences().next().map(|it| &it.finding.id);
         let hunts =
             self.campaigns()?.into_iter().filter(|it| it.catalog.is_of_same_system(catalog));
         let (hunts, mut on_farm) = (BTreeSet::from_iter(hunts.map(|it| it.id)), OnFarm::default());
-        for id in ids {
-            let query = "SELECT campaign, recheck FROM rechecks WHERE finding = ?";
+        for (id, last) in ids {
+            let query =
+                "SELECT campaign, recheck FROM rechecks WHERE finding = ? ORDER BY campaign";
             let mut rechecks: Vec<(CampaignId, Recheck)> =
                 self.rows(query, [Json(&id)], |row| Ok((row.get(0)?, json(row, 1)?)))?;
             rechecks.retain(|(campaign, _)| hunts.contains(campaign));
-            rechecks.into_iter().for_each(|(_, it)| on_farm.merge(it.on_farm));
+            for (campaign, recheck) in rechecks {
+                match own == Some(&id) || campaign <= last {
+                    true => on_farm.merge(recheck.on_farm),
+                    // What a forerunner has met since is no evidence of this finding.
+                    false => on_farm.update(recheck.on_farm, &copied),
+                }
+            }
         }
         Ok(on_farm.beyond(&copied))
     }

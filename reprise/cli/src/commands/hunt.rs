@@ -269,7 +269,12 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         note("note: the base is the very build that is hunted, so every bug is inherited");
     }
     let loan = farm.as_ref().and_then(|it| it.borrow(&build, Some(&base), args.jobs, ALL_CORES));
-    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt)?;
+    let copy_again = |round| {
+        let Some(farm) = &farm else { return Ok(None) };
+        let follow = |it| Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, it);
+        farm.news_of(&state, round)?.map(follow).transpose()
+    };
+    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt, copy_again)?;
     farm.iter().try_for_each(|farm| farm.send_comparison(&state, last))?;
     conclude(last, Some((&named, &base)))
 }
@@ -326,6 +331,9 @@ fn submit<'a>(
     };
     let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
     let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
+    if goal.recheck {
+        farm.await_grouping(&catalog.system, farm::Whose::Own)?;
+    }
     let mut has = farm.has_failures_of_copies_in(state);
     for task in &mut submission.rechecks {
         let _spinner = show::spinner("Rechecking", task.finding.id.to_string());
@@ -342,7 +350,7 @@ fn submit<'a>(
     let follower = Follower::new(cx, farm, FollowerRole::Submitter)?;
     let status = farm.ask(|client| client.submit(&submission))?;
     farm::check_build(build.id(), &status.build_id)?;
-    farm.remember_name(cx, &status);
+    farm.remember_name(cx, &status, &submission);
     let branch = Source::branch_of(&submission.source);
     if branch != Source::branch_of(&status.source) {
         note(format_args!(

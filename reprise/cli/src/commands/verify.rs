@@ -125,7 +125,8 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         before: before.as_ref().zip(old),
         after: (&after, &new),
         shown_after,
-        has_unread_records: evidence.farm_error.is_some(),
+        has_unread_records: evidence.farm_error.is_some()
+            || !(cx.bisect || evidence.uncopied.is_empty()),
         variations: args.variations,
         fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
     };
@@ -309,6 +310,12 @@ fn describe_gap(not_rerun: u64, evidence: &AllEvidence<'_>) -> String {
                 Verify again when it answers, or without --farm to judge only this state \
                 directory's failures."
             .into();
+    }
+    if let Some(name) = evidence.uncopied.first() {
+        return format!(
+            "The bug does not show, but this state directory has not copied the results of {name}, \
+             which may have more failures. Verify again with --farm."
+        );
     }
     if evidence.only_on_farm > 0 {
         return format!(

@@ -35,6 +35,13 @@ const RETRY_EVERY: Duration = Duration::from_secs(1);
 pub const ALL_CORES: u32 = LoanTerms::CORES_MAX;
 pub const SHRINKING_CORES: u32 = 16;
 
+/// Whose campaigns are meant.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Whose {
+    Own,
+    Everyones,
+}
+
 /// A farm that the user has named.
 pub struct Farm {
     /// As the user gave it.
@@ -150,11 +157,44 @@ impl Farm {
             Entry::Occupied(it) => Ok(*it.get()),
             Entry::Vacant(it) => {
                 let Some(origin) = state.origin(copy) else { return Ok(false) };
-                let failures = state.totals(copy)?.seeds_failed;
-                let has_all = |it: Status| it.findings > 0 && it.seeds_failed >= failures;
-                Ok(*it.insert(self.status_of(&origin.name)?.is_some_and(has_all)))
+                let Some(status) = self.status_of(&origin.name)?.filter(|it| it.findings > 0)
+                else {
+                    return Ok(*it.insert(false));
+                };
+                // A restored campaign runs on, and may come to as many failures, but other ones.
+                let has = BTreeSet::from_iter(self.ask(|client| client.failing_seeds(status.id))?);
+                Ok(*it.insert(state.failing_seeds(copy)?.iter().all(|seed| has.contains(seed))))
             }
         }
+    }
+
+    /// Waits until the failures of a system that the farm has now are in its findings, which is all that
+    /// rechecks and `verify` read.
+    pub fn await_grouping(&self, system: &str, whose: Whose) -> Result<()> {
+        let mut lagging = self.ask(Client::campaigns)?;
+        lagging.retain(|it| it.system == system && it.seeds_ungrouped > 0);
+        if whose == Whose::Own && !lagging.is_empty() {
+            let own = self.ask(Client::own_latest_campaign)?;
+            lagging.retain(|it| own.as_ref().is_some_and(|own| own.owner == it.owner));
+        }
+        for then in lagging {
+            let _spinner = spinner("Waiting", format!("for the findings of {}", then.id));
+            let lags = |now: Status| {
+                now.seeds_ungrouped > now.seeds_failed.saturating_sub(then.seeds_failed)
+            };
+            while self.status_of(&then.name())?.is_some_and(lags) {
+                ensure!(!self.is_interrupted(), "stopped while waiting for {}", then.id);
+                std::thread::sleep(RETRY_EVERY / 4);
+            }
+        }
+        Ok(())
+    }
+
+    /// The status of a copy's campaign, if a late failure has changed that since.
+    pub fn news_of(&self, state: &State, copy: CampaignId) -> Result<Option<Status>> {
+        let Some(origin) = state.origin(copy) else { return Ok(None) };
+        let failures = state.totals(copy)?.seeds_failed;
+        Ok(self.status_of(&origin.name)?.filter(|it| !it.finished || it.seeds_failed > failures))
     }
 
     /// That of the campaign with this whole name, if the farm has it.
@@ -237,9 +277,9 @@ impl Farm {
     }
 
     /// Notes which campaign a short name means here, since a restored farm gives numbers out again.
-    pub fn remember_name(&self, cx: &Context, status: &Status) {
+    pub fn remember_name(&self, cx: &Context, status: &Status, submission: &Submission) {
         let (file, name) = (self.name_file(cx, status), status.name());
-        if let Err(error) = reprise_driver::file::replace(&file, name.as_bytes()) {
+        if let Err(error) = super::submitted::remember(&file, &name, submission) {
             note(format_args!("note: use the whole name {name}, which cannot be saved: {error}"));
         }
     }

@@ -8,9 +8,11 @@ mod follower;
 mod records;
 mod remote;
 mod source;
+mod submitted;
 
 pub use choice::{FarmChoice, NetworkChoice};
-pub use connection::{ALL_CORES, Farm, SHRINKING_CORES, campaign_status, check_build};
+pub use connection::{ALL_CORES, Farm, SHRINKING_CORES, Whose, campaign_status, check_build};
 pub use follower::{Follower, FollowerRole};
 pub use records::FarmRecords;
 pub use source::SourceChoice;
+pub use submitted::uncopied_hunts;

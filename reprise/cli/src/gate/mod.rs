@@ -31,12 +31,14 @@ const ROUNDS_MAX: usize = 24;
 /// Keeps the seeds of the rounds apart.
 const SEEDS_PER_ROUND: u64 = 1 << 40;
 
-/// Returns the last round, whose report has the verdict. `hunt` makes a round.
+/// Returns the last round, whose report has the verdict. `hunt` makes a round. `copy_again` gives
+/// a round's new copy, if it has had a late failure.
 pub fn run(
     state: &State,
     [base, head]: [&Build; 2],
     (wanted, jobs, loan): (&Goal, Jobs, Option<Arc<Loan>>),
     mut hunt: impl FnMut(&Goal) -> Result<CampaignId>,
+    copy_again: impl Fn(CampaignId) -> Result<Option<CampaignId>>,
 ) -> Result<CampaignId> {
     let mut goal = Goal {
         base: Some(base.id().clone()),
@@ -57,7 +59,7 @@ pub fn run(
         let is_spent = deduct(&mut left, &report.totals);
         let inherited = judge.attribute_findings(&report, is_spent)?;
         let findings = Vec::from_iter(state.findings(round)?.into_iter().map(|it| it.finding));
-        has_failed |= findings.iter().any(|it| it.counts() && it.failure.kind.is_bug());
+        has_failed |= has_a_bug_that_counts(state, round)?;
         let has_stopped =
             goal.first && findings.iter().any(|it| goal.looks_for(&it.recorded_type()));
         if !has_stopped || (has_failed && wanted.first) {
@@ -72,13 +74,33 @@ pub fn run(
             goal.seeds = SeedRange::new(goal.seeds.numbers().start + SEEDS_PER_ROUND, u64::MAX)?;
         }
     };
-    if !(has_failed && wanted.first) {
-        let all = [&rounds[..], &[last]].concat();
+    let all = [&rounds[..], &[last]].concat();
+    let mut has_news = !(has_failed && wanted.first);
+    while std::mem::take(&mut has_news) {
         judge.look_for_new_bugs(&all)?;
         judge.attribute_unsupported_runs(&all)?;
+        for &round in &all {
+            has_failed |= has_a_bug_that_counts(state, round)?;
+        }
+        for &round in all.iter().filter(|_| !has_failed) {
+            let Some(copy) = copy_again(round)? else { continue };
+            let report = Report::read(state, copy)?;
+            if report.status != CampaignStatus::Finished {
+                return Ok(copy);
+            }
+            judge.attribute_findings(&report, true)?;
+            has_news = true;
+        }
     }
     state.conclude(last, &rounds)?;
     Ok(last)
+}
+
+fn has_a_bug_that_counts(state: &State, round: CampaignId) -> Result<bool> {
+    Ok(state
+        .findings(round)?
+        .iter()
+        .any(|it| it.finding.counts() && it.finding.failure.kind.is_bug()))
 }
 
 /// A round that stops at its first finding may not get to every earlier finding.

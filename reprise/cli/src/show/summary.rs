@@ -291,7 +291,7 @@ fn last_words(cx: &Context, state: &State, report: &Report, verdict: &Verdict) -
         0 => String::new(),
         count => format!(" {} ignored.", counted(count, "failure")),
     };
-    let reproduced = report.findings.iter().filter(|it| it.finding.seeds == 0);
+    let reproduced = findings.iter().filter(|it| it.finding.seeds == 0);
     let reproduced = Vec::from_iter(reproduced.map(|it| it.finding.id.to_string()));
     let mut words = if totals.seeds_failed > 0 {
         let failed = match campaign.goal.mode {

@@ -195,3 +195,13 @@ fn confirming_a_failure_uses_none_of_a_changes_budget() {
         assert_eq!(totals.recheck_cpu == totals.cpu, goal.base.is_some());
     }
 }
+
+#[test]
+fn a_summary_counts_inherited_findings_that_are_listed_as_one() {
+    let workdir = Workdir::new();
+    let _ = ["base", "head"].map(|name| workdir.plant(name, &[]));
+    workdir.write("old.toml", "duration = '4s'\n[settings]\nbug_late_copy = 1\nbug_no_resend = 1");
+    let hunt = "hunt --build ./head --base ./base --profile old.toml --seeds 609382..609659 -j1";
+    let passed = workdir.json(0, hunt);
+    assert!(origins(&passed).iter().all(|&it| it == "inherited"), "{passed:#}");
+}

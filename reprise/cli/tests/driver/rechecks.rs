@@ -390,6 +390,21 @@ fn no_fix_is_accepted_while_the_build_refuses_a_recorded_failures_profile() {
 }
 
 #[test]
+fn no_hunt_passes_while_its_build_refuses_the_plans_of_an_open_finding() {
+    let workdir = Workdir::new();
+    let seed = (0..).find(|&seed| workdir.lot(seed) % 10 == 3).unwrap();
+    let old = workdir.plant("old", &[&only(&workdir, seed)]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds {seed}..{} -j1", seed + 1)));
+    let picky = workdir.plant("picky", &["# refuses short runs of every tenth lot"]);
+    let hunt = format!("hunt {picky} --seeds 40..41 -j1");
+    assert_eq!(workdir.json(2, &hunt)["rechecks"][0]["label"], "not_run");
+    workdir.json(0, &format!("{hunt} --ignore {id}"));
+    workdir.plant("clean", &[]);
+    workdir.json(0, &format!("verify {id} --build ./clean --seeds 0 -j2"));
+    workdir.json(0, &hunt);
+}
+
+#[test]
 fn a_recorded_short_run_is_run_without_a_setting_that_the_build_has_lost() {
     let verified = verify_without_a_setting("--profile lots.toml --guided --seeds 0..1", 0);
     assert!(number(&verified["seeds"]) > 2 && verified["failures_not_rerun"] == 0, "{verified:#}");

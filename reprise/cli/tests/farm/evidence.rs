@@ -1,8 +1,12 @@
 //! No failure that a farm has recorded is forgotten, whichever state directory asks.
 
 use crate::cluster::Cluster;
+use crate::spool::proxy;
 use crate::workdir::{list, text, wait_until};
+use reprise_farm::{api::FarmId, coordinator::Database};
 use serde_json::Value;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 on_both_databases! {
     verify_runs_the_failures_of_every_campaign_on_the_farm,
@@ -119,6 +123,98 @@ fn the_copy_of_a_hunt_that_passed_shows_that_failures_are_missing() {
     assert_eq!(workdir.json(3, &verify)["failures_not_rerun"], 10);
     cluster.run(&format!("report {}", text(&other["campaign"])));
     workdir.json(0, &verify);
+}
+
+#[test]
+fn verify_asks_for_the_farm_until_a_detached_hunt_is_copied() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, _) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    // This one cannot have the finding.
+    cluster.detach(&format!("{} --seeds 0..1", workdir.plant("older", &[])));
+    let id = first_id(&cluster.json(1, &format!("hunt {old} --seeds 0..2")));
+    let detached = cluster.detach(&format!("{old} --seeds 10..20"));
+    let verify = format!("verify {id} --build ./clean -j2 --seeds 0");
+    workdir.json(3, &verify);
+    cluster.json(1, &format!("hunt --resume {detached}"));
+    workdir.json(0, &verify);
+}
+
+#[test]
+fn a_forerunners_later_failures_do_not_keep_a_finding_from_being_fixed() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    let edited = workdir.plant("edited", &["0..10000/1/fresh_reads/lost/No answer."]);
+    cluster.json(1, &format!("hunt {old} --seeds 0..3"));
+    let id = first_id(&cluster.json(1, &format!("hunt {edited} --seeds 0..3")));
+    cluster.json(1, &format!("hunt {old} --seeds 10..13"));
+    cluster.json(0, &format!("hunt {clean} --seeds 0..1"));
+    cluster.json(0, &format!("verify {id} --build ./clean -j2 --seeds 0"));
+}
+
+#[test]
+fn a_hunt_rechecks_the_failures_that_a_killed_coordinator_has_not_grouped() {
+    let mut cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let old = cluster.workdir.plant("old", &[&ALWAYS.replace("10000", "1000")]);
+    let clean = cluster.workdir.plant("clean", &[]);
+    let name = cluster.detach(&format!("{old} --seeds 0..100000000 --no-shrink"));
+    let database = Database::open(cluster.workdir.path("record.sqlite").to_str().unwrap()).unwrap();
+    let status = || database.status(FarmId(1)).unwrap();
+    wait_until(|| status().findings > 0);
+    cluster.coordinator = None;
+    let before = status().seeds_failed;
+    cluster.serve_again();
+    wait_until(|| status().seeds_failed > before);
+    cluster.run(&format!("farm cancel {name}"));
+    let recorded = status().seeds_failed;
+    let hunt = cluster.json(0, &format!("hunt {clean} --seeds 0..1"));
+    assert!(hunt["rechecks"][0]["rerun"].as_u64() >= Some(recorded), "{recorded}: {hunt:#}");
+}
+
+#[test]
+fn a_copys_failures_are_run_though_a_restored_farm_has_their_campaign() {
+    let mut cluster = Cluster::on_sqlite();
+    let name =
+        cluster.detach(&format!("{} --seeds 0..100", cluster.workdir.plant("old", &[ALWAYS])));
+    let record = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    record.execute("VACUUM INTO ?", [cluster.workdir.path("backup.sqlite").to_str()]).unwrap();
+    let worker = cluster.work("east");
+    let found = cluster.json(1, &format!("hunt --resume {name}"));
+    drop(worker);
+    (cluster.coordinator, cluster.database) = (None, "backup.sqlite".into());
+    cluster.serve_again();
+    cluster.run(&format!("farm cancel {name}"));
+    let (clean, _worker) = (cluster.workdir.plant("clean", &[]), cluster.work("west"));
+    cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 100));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
+}
+
+#[test]
+fn a_gate_compares_the_late_failures_of_an_earlier_round() {
+    let mut cluster = Cluster::on_sqlite();
+    let database = Database::open(cluster.workdir.path("record.sqlite").to_str().unwrap()).unwrap();
+    let (direct, is_cut) = (cluster.url.clone(), Arc::new(AtomicBool::new(false)));
+    let (db, cut) = (database.clone(), is_cut.clone());
+    cluster.url = proxy(&direct, move |body| {
+        cut.fetch_or(String::from_utf8_lossy(body).contains("fresh_reads"), SeqCst);
+        (cut.load(SeqCst) && db.status(FarmId(2)).is_err()).then_some(503)
+    });
+    let (_late, db) = (cluster.work("east"), database.clone());
+    // The second round waits for the late failure.
+    cluster.url = proxy(&direct, move |_| {
+        (db.status(FarmId(2)).is_ok() && !db.status(FarmId(1)).unwrap().reopened).then_some(503)
+    });
+    let patient = std::mem::replace(&mut cluster.url, direct.clone());
+    let [head, _] = ["head", "base"].map(|name| cluster.workdir.plant(name, &[ALWAYS]));
+    let hunt = cluster.start(&format!("hunt {head} --base ./base --seeds 0..300 -j2"));
+    wait_until(|| is_cut.load(SeqCst));
+    cluster.url = patient;
+    let _other = cluster.work("west");
+    hunt.finish().json(0);
+    assert!(database.status(FarmId(1)).is_ok_and(|it| it.reopened && it.passed));
 }
 
 #[test]

@@ -120,6 +120,9 @@ pub struct Status {
     pub findings: usize,
     /// Those that have been shrunk.
     pub findings_shrunk: usize,
+    /// How many of the latest failures are in no finding yet.
+    #[serde(default)]
+    pub seeds_ungrouped: u64,
     /// The ways in which seeds have failed. [`Results::examples`] has one of each.
     pub failure_types: usize,
     /// CPU time spent.

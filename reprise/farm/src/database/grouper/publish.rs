@@ -81,7 +81,7 @@ pub(super) fn publish(
     replace_findings(tx, id, (last, &findings[last..]));
     tracking::note_change(tx.sql, id, is_final || snapshot.progress.rechecking == 0);
     let progress = tx.campaigns.row(id);
-    progress.findings = findings.len();
+    (progress.findings, progress.seeds_grouped) = (findings.len(), snapshot.progress.seeds_failed);
     progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
     let can_draw = |it: &Finding| (it.shrunk || is_final) && !is_unfinished_run(&it.failure);
     for (finding, _) in

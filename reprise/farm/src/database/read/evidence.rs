@@ -157,6 +157,8 @@ pub(crate) struct Case {
     pub task: RecheckTask,
     /// The evidence in the task's sample.
     pub covered: Covered,
+    /// All that there was, whether there was room for it or not.
+    pub known: Covered,
     /// The occurrences in that which are not of the branch.
     pub elsewhere: BTreeSet<String>,
     /// How many failures there was no room for.
@@ -172,12 +174,29 @@ impl Case {
         let briefs = records.briefs(rows)?;
         let task = RecheckTask::of(&records.in_full(&briefs)?);
         Ok(task.filter(|it| is_shallow(it, TASK_DEPTH_MAX)).map(|task| {
-            let (covered, elsewhere, left_out) = Default::default();
-            Case { build_id: briefs[0].build_id.clone(), task, covered, elsewhere, left_out }
+            let (covered, known, elsewhere, left_out) = Default::default();
+            Case { build_id: briefs[0].build_id.clone(), task, covered, known, elsewhere, left_out }
         }))
     }
 
-    /// The same, with its evidence from every branch, since a fix on `branch` closes it on others too.
+    /// Whether a finding has failures beyond the `known` ones: in a branch's finished campaigns, if one
+    /// is given, or else in any.
+    pub fn has_grown(
+        sql: &mut Sql,
+        (id, example): (&FindingId, FarmId),
+        known: &Covered,
+        branch: Option<&str>,
+    ) -> Result<bool, Error> {
+        let query = r#"SELECT campaign, summary FROM findings JOIN progress USING (campaign)
+                       JOIN campaigns ON campaigns.id = campaign WHERE findings.id = $1
+                       AND ($2 = '' OR (branch = $2 AND state NOT LIKE '%"finished":null%'))"#;
+        let rows = sql.rows(query, values![&*id.0, branch.unwrap_or_default()])?;
+        let catalog = &catalog(sql, example)?;
+        let briefs = FarmRecords { sql, catalog }.briefs(rows)?;
+        Ok(briefs.iter().any(|it| !known.includes(&it.name, it.summary.seeds)))
+    }
+
+    /// As [`Case::of`], with its evidence from every branch, since a fix on `branch` closes it on others too.
     pub fn with_evidence(
         sql: &mut Sql,
         id: &FindingId,
@@ -196,6 +215,7 @@ impl Case {
             case.task.profile.clone_from(&searched.profile);
         }
 
+        case.known.add(evidence.occurrences());
         let sizes = Vec::from_iter(evidence.0.iter().map(|it| it.runs()));
         case.task.sample = as_much_as_fits(&mut evidence, &mut records)?;
         case.left_out = (sizes.iter().sum::<usize>() - evidence.runs()) as u64;

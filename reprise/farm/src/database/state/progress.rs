@@ -146,6 +146,9 @@ pub struct Progress {
     pub shrinking: usize,
     pub findings: usize,
     pub findings_shrunk: usize,
+    /// How many of its failures those were made from.
+    #[serde(default)]
+    pub seeds_grouped: u64,
     /// The example seeds whose diagrams have been asked for.
     pub drawn: BTreeSet<Seed>,
     /// The count of checked seeds at which another pass is to be repeated.
@@ -228,6 +231,7 @@ impl Progress {
             shrinking: 0,
             findings: 0,
             findings_shrunk: 0,
+            seeds_grouped: 0,
             drawn: BTreeSet::new(),
             next_spot_check: 0,
             claim: None,
@@ -502,6 +506,10 @@ impl Progress {
             seeds_failed: self.seeds_failed,
             findings: self.findings,
             findings_shrunk: self.findings_shrunk,
+            seeds_ungrouped: match self.finished {
+                Some(_) => 0,
+                None => self.seeds_failed.saturating_sub(self.seeds_grouped),
+            },
             failure_types: self.symptoms,
             cpu: self.cpu,
             elapsed,

@@ -239,11 +239,12 @@ impl Database {
 
     fn follow(&self, branch: &Branch) -> Result<(), Error> {
         let Some(head) = &branch.head else { return Ok(()) };
+        let mut started = Ok(());
         if let (None, Some(build)) = (head.standing, &head.build) {
             let submission = self.pool.read(|sql| branch.submission(sql, head, build))?;
-            self.submit(branch.owner(), &submission)?;
+            started = self.submit(branch.owner(), &submission).map(drop);
         }
-        self.compare_findings(branch, head)
+        self.compare_findings(branch, head).and(started)
     }
 
     /// Stops following a branch, of every system if none is named.

@@ -29,6 +29,12 @@ struct Answer {
 enum Action {
     Wait,
     Compare(Commit, BuildId, bool),
+    /// The commit has passed, but more failures have come.
+    VerifyAgain(Commit, BuildId),
+    /// This commit passes a closed finding's late failures too.
+    Uphold(Commit),
+    /// This one is not proved to.
+    Reopen(Commit),
     /// With whether that holds for other branches too.
     Close(Commit, bool),
     NoteUnproven(Commit),
@@ -40,8 +46,9 @@ enum Action {
 impl Database {
     pub(super) fn compare_findings(&self, branch: &Branch, head: &Head) -> Result<(), Error> {
         let actions = self.pool.read(|sql| {
-            let query = "SELECT state FROM tracked_findings
-                         WHERE branch = $1 AND system = $2 AND closed = 0 ORDER BY recency DESC";
+            let query = r#"SELECT state FROM tracked_findings WHERE branch = $1 AND system = $2
+                           AND (closed = 0 OR state LIKE '%"is_seen_late":true%')
+                           ORDER BY recency DESC"#;
             let rows = Row::read(sql, query, values![&*branch.name, &*branch.system])?;
             let (mut commits, now) = (branch.commits(), read::farm(sql)?.1 / 1000);
             let action = |row: Row| {
@@ -51,20 +58,26 @@ impl Database {
             rows.into_iter().map(action).collect::<Result<Vec<_>, Error>>()
         })?;
         let mut under_way = actions.iter().filter(|it| matches!(it.0, Action::Wait)).count();
-        let open = BTreeSet::from_iter(actions.iter().map(|it| it.1.finding.summary.id.clone()));
+        let open = actions.iter().filter(|it| it.1.finding.fix.is_none());
+        let open = BTreeSet::from_iter(open.map(|it| it.1.finding.summary.id.clone()));
         let mut result = Ok(());
         for (action, row, has_news) in actions {
-            let is_settled =
-                matches!(action, Action::Wait | Action::Compare(..) | Action::Announce);
+            let is_settled = matches!(
+                action,
+                Action::Wait | Action::Compare(..) | Action::VerifyAgain(..) | Action::Announce
+            );
             let has_lost_twin = row.finding.twin.as_ref().is_some_and(|it| !open.contains(it));
             if !is_settled || has_lost_twin || has_news {
                 self.conclude(branch, &row, &action)?;
             }
-            if let Action::Compare(commit, build, is_later) = action
-                && under_way < UNDER_WAY_MAX
-            {
+            let (other, is_later, is_repeat) = match action {
+                Action::Compare(commit, build, is_later) => ((commit, build), is_later, false),
+                Action::VerifyAgain(commit, build) => ((commit, build), true, true),
+                _ => continue,
+            };
+            if under_way < UNDER_WAY_MAX {
                 under_way += 1;
-                result = self.compare(branch, &row, (commit, build), is_later).and(result);
+                result = self.compare(branch, &row, other, is_later, is_repeat).and(result);
             }
         }
         result
@@ -82,15 +95,16 @@ impl Database {
                 Action::Close(commit, is_everywhere)
                     if row.may_be_fixed_by(tracker.sql, commits, commit)? =>
                 {
-                    let (on, id) = ((&*branch.system, &*branch.name), &row.finding.summary.id);
-                    let failures_not_rerun =
-                        Given::passed_by(tracker.sql, on, id, commit)?.left_out;
+                    let given = given(tracker.sql, &row, commit)?;
+                    if given.is_outdated(tracker.sql, &row)? {
+                        return Ok(());
+                    }
                     let verified_on = Some((row.finding.branch.clone(), commit.clone()));
                     row.finding.fix = Some(Fix {
                         at: tracker.now,
                         verified_on,
                         after: tracker.latest,
-                        failures_not_rerun,
+                        failures_not_rerun: given.left_out,
                     });
                     row.finding.unproven_on = None;
                     // Another branch that is followed needs a fix of its own.
@@ -113,6 +127,16 @@ impl Database {
                 {
                     row.finding.unproven_on = Some(commit.clone());
                 }
+                Action::Uphold(commit) if row.finding.fix == read.finding.fix => {
+                    row.is_seen_late =
+                        given(tracker.sql, &row, commit)?.is_outdated(tracker.sql, &row)?;
+                }
+                Action::Reopen(commit) if row.finding.fix == read.finding.fix => {
+                    let fix = row.finding.fix.take().expect("only a closed one is reopened");
+                    (row.is_seen_late, row.opened_after) = (false, Some(tracker.latest));
+                    row.finding.unproven_on = Some(commit.clone());
+                    return tracker.reopen(row, &fix, commits.package);
+                }
                 Action::NoteCause(cause) if first_seen(&row) == first_seen(read) => {
                     row.finding.cause = Some(cause.clone());
                 }
@@ -128,9 +152,10 @@ impl Database {
         row: &Row,
         (commit, other_build): (Commit, BuildId),
         is_later: bool,
+        is_repeat: bool,
     ) -> Result<(), Error> {
         let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
-        let example = row.example.unwrap_or(row.finding.summary.campaign);
+        let example = row.best_campaign();
         let case = self.pool.read(|sql| {
             let Some((.., other)) = branch.commits().find(sql, &commit)? else { return Ok(None) };
             // Another package may give its system the same name, and would pass every plan.
@@ -150,8 +175,14 @@ impl Database {
         );
         self.transaction(|tx| {
             let build = case.as_ref().map_or(&other_build, |it| &it.build_id);
-            let given = Json(case.as_ref().map(Given::of).unwrap_or_default());
+            let mut given = case.as_ref().map(Given::of).unwrap_or_default();
+            given.is_repeat = is_repeat;
             let campaign = tx.hidden_campaign(branch.owner(), &key, build)?;
+            if is_repeat {
+                let delete = "DELETE FROM comparisons
+                              WHERE campaign = $1 AND presence <> 'null' AND covered <> $2";
+                tx.sql.change(delete, values![campaign, Json(&given)]);
+            }
             let is_new: Option<FarmId> = tx.sql.maybe(
                 "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null', $8)
                  ON CONFLICT DO NOTHING RETURNING campaign",
@@ -163,7 +194,7 @@ impl Database {
                     &*commit.id,
                     commit.time,
                     is_later,
-                    given
+                    Json(&given)
                 ],
             )?;
             if let Some(Case { task: finding, elsewhere, .. }) = case.filter(|_| is_new.is_some()) {
@@ -183,11 +214,61 @@ fn first_seen(row: &Row) -> Option<&Commit> {
     row.finding.seen_on.as_ref().map(|(first, _)| first)
 }
 
+fn given(sql: &mut Sql, Row { finding, .. }: &Row, commit: &Commit) -> Result<Given, Error> {
+    Given::passed_by(sql, (&finding.system, &finding.branch), &finding.summary.id, commit)
+}
+
+/// What to do if the evidence has grown since a commit passed. The head stands in for a deleted build.
+fn second_look(
+    sql: &mut Sql,
+    (commits, head): (&mut Commits<'_>, &Head),
+    row: &Row,
+    passed: &Commit,
+) -> Result<Option<Action>, Error> {
+    if !given(sql, row, passed)?.is_outdated(sql, row)? {
+        return Ok(None);
+    }
+    let build = match commits.find(sql, passed)? {
+        Some((_, id, _)) => {
+            sql.maybe("SELECT id FROM builds WHERE id = $1", values![id.as_str()])?
+        }
+        None => None,
+    };
+    Ok(Some(match (build, &head.build) {
+        (Some(build), _) => Action::VerifyAgain(passed.clone(), build),
+        (None, Some(build)) => Action::VerifyAgain(head.commit.clone(), build.clone()),
+        (None, None) => Action::Announce,
+    }))
+}
+
+/// A finding that is [seen late](Row::is_seen_late) stays closed while its fix is verified again.
+fn review_fix(
+    sql: &mut Sql,
+    (commits, head): (&mut Commits<'_>, &Head),
+    row: &Row,
+    fix: &Commit,
+) -> Result<Action, Error> {
+    let since = answers(sql, row)?.into_iter().filter(|it| it.is_later);
+    Ok(match since.skip_while(|it| it.commit.id != fix.id).last() {
+        None => Action::Announce,
+        Some(Answer { presence: None, .. }) => Action::Wait,
+        Some(Answer {
+            commit,
+            presence: Some(Presence::Absent | Presence::AbsentFromBranch),
+            ..
+        }) => second_look(sql, (commits, head), row, &commit)?.unwrap_or(Action::Uphold(commit)),
+        Some(Answer { commit, .. }) => Action::Reopen(commit),
+    })
+}
+
 fn next_action(
     sql: &mut Sql,
     (commits, head): (&mut Commits<'_>, &Head),
     row: &Row,
 ) -> Result<Action, Error> {
+    if let Some(Fix { verified_on: Some((_, fix)), .. }) = &row.finding.fix {
+        return review_fix(sql, (commits, head), row, fix);
+    }
     let (finding, may_be_fixed) = (&row.finding, row.may_be_fixed_by(sql, commits, &head.commit)?);
     // Only a shrunk plan tells one bug from another.
     let needs_cause = finding.cause.is_none() && row.example.is_some();
@@ -211,7 +292,8 @@ fn next_action(
             presence: Some(it @ (Presence::Absent | Presence::AbsentFromBranch)),
             ..
         }) => {
-            return Ok(Action::Close(commit.clone(), *it == Presence::Absent));
+            let close = Action::Close(commit.clone(), *it == Presence::Absent);
+            return Ok(second_look(sql, (commits, head), row, commit)?.unwrap_or(close));
         }
         Some(Answer { commit, .. }) if finding.unproven_on.as_ref() != Some(commit) => {
             return Ok(Action::NoteUnproven(commit.clone()));

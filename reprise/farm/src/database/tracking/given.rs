@@ -1,5 +1,6 @@
 //! The evidence behind each of the farm's verdicts on a fix.
 
+use super::row::Row;
 use crate::api::{Commit, Presence};
 use crate::database::Error;
 use crate::database::read::Case;
@@ -16,13 +17,30 @@ pub(super) struct Given {
     elsewhere: Covered,
     /// As in [`Case::left_out`].
     pub left_out: u64,
+    /// As in [`Case::known`].
+    known: Covered,
+    /// Whether the commit had passed already, with less evidence.
+    pub is_repeat: bool,
 }
 
 impl Given {
-    pub fn of(Case { covered, elsewhere, left_out, .. }: &Case) -> Given {
+    pub fn of(Case { covered, known, elsewhere, left_out, .. }: &Case) -> Given {
         let (elsewhere, on_branch) =
             covered.0.clone().into_iter().partition(|(name, _)| elsewhere.contains(name));
-        Given { on_branch: Covered(on_branch), elsewhere: Covered(elsewhere), left_out: *left_out }
+        Given {
+            on_branch: Covered(on_branch),
+            elsewhere: Covered(elsewhere),
+            left_out: *left_out,
+            known: known.clone(),
+            is_repeat: false,
+        }
+    }
+
+    /// Whether failures have come since. Hunts that are running, and those of other branches, may bring
+    /// more for ever, so they hold up a fix only once.
+    pub fn is_outdated(&self, sql: &mut Sql, row: &Row) -> Result<bool, Error> {
+        let branch = (self.is_repeat || row.finding.fix.is_some()).then_some(&*row.finding.branch);
+        Case::has_grown(sql, (&row.finding.summary.id, row.best_campaign()), &self.known, branch)
     }
 
     /// What has passed on a commit which the farm has found to fix a finding.

@@ -29,6 +29,9 @@ pub(super) struct Row {
     /// The commit of the latest campaign that has had it since, and did not ignore it.
     #[serde(default)]
     counted_on: Option<String>,
+    /// Whether a commit before its fix has shown it since that was last compared with the evidence.
+    #[serde(default)]
+    pub is_seen_late: bool,
     users: BTreeMap<String, Had>,
     told: Told,
 }
@@ -84,7 +87,17 @@ impl Row {
         };
         let (place, example, good_on, counted_on, users, told) = Default::default();
         let opened_after = Some(seen.latest);
-        Row { finding, place, example, good_on, opened_after, counted_on, users, told }
+        Row {
+            finding,
+            place,
+            example,
+            good_on,
+            opened_after,
+            counted_on,
+            is_seen_late: false,
+            users,
+            told,
+        }
     }
 
     pub fn read(sql: &mut Sql, query: &'static str, values: Vec<Value>) -> Result<Vec<Row>, Error> {
@@ -126,8 +139,7 @@ impl Row {
     /// that one's last sighting. On any one build, the two would have been one finding.
     pub fn find_twin(&mut self, sql: &mut Sql) -> Result<(), Error> {
         self.finding.twin = None;
-        // Only one that has a shrunk plan is bisected.
-        if self.told.is_open || self.finding.fix.is_some() || self.example.is_none() {
+        if self.told.is_open || self.finding.fix.is_some() {
             return Ok(());
         }
         let TrackedFinding { summary, system, branch, seen_on, cause, .. } = &self.finding;
@@ -157,6 +169,11 @@ impl Row {
             }
         }
         Ok(())
+    }
+
+    /// The campaign whose plan stands for it.
+    pub fn best_campaign(&self) -> FarmId {
+        self.example.unwrap_or(self.finding.summary.campaign)
     }
 
     pub fn recency(&self) -> i64 {
@@ -197,6 +214,13 @@ impl Row {
         seen: &Sighting<'_>,
     ) -> Result<(), Error> {
         let finding = &mut self.finding;
+        let has_fix =
+            match (seen.commit, finding.fix.as_ref().and_then(|it| it.verified_on.as_ref())) {
+                (Some(commit), Some((_, fix))) => {
+                    commits.ancestry.contains(sql, &commit.id, &fix.id)? == Some(true)
+                }
+                _ => false,
+            };
         let mut is_outdated_by = |fix: &Commit| {
             let Some(commit) = seen.commit.filter(|it| it.id != fix.id) else { return Ok(false) };
             Ok::<_, Error>(
@@ -208,9 +232,12 @@ impl Row {
         if let Some(Fix { verified_on, after, .. }) = &finding.fix {
             match verified_on {
                 Some((branch, fix)) if branch == seen.branch && is_outdated_by(fix)? => {
+                    self.is_seen_late = true;
                     return Ok(());
                 }
-                Some((branch, _)) if branch != seen.branch && seen.campaign <= *after => {
+                Some((branch, _))
+                    if branch != seen.branch && seen.campaign <= *after && !has_fix =>
+                {
                     return Ok(());
                 }
                 _ => {}

@@ -79,7 +79,7 @@ impl Tracker<'_> {
     }
 
     /// Saves a row that has lost this fix. Other branches lose it too, if they have it only from this one.
-    fn reopen(&mut self, row: Row, fix: &Fix, package: &str) -> Result<(), Error> {
+    pub(super) fn reopen(&mut self, row: Row, fix: &Fix, package: &str) -> Result<(), Error> {
         let TrackedFinding { summary, system, branch, .. } = &row.finding;
         if let Some((_, commit)) = fix.verified_on.as_ref().filter(|(on, _)| on == branch) {
             for mut other in self.rows_of(&summary.id)? {

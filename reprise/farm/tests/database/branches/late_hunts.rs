@@ -4,6 +4,10 @@ use super::*;
 use reprise_campaign::IgnoredFinding;
 
 on_both_databases!(
+    a_failure_that_comes_after_a_fix_is_verified_too,
+    a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing,
+    a_slow_hunt_of_a_branch_that_has_the_fix_reopens_the_finding_there,
+    a_second_name_is_not_announced_for_want_of_a_shrunk_plan,
     a_late_hunt_of_an_amended_commit_fixes_nothing,
     a_late_hunt_of_an_amended_commit_announces_only_what_the_head_has,
     a_hunt_of_a_dropped_commit_does_not_undo_a_reset,
@@ -192,4 +196,77 @@ fn announcements_that_keep_failing_hold_up_no_other(database: TestDatabase) {
         team.farm.db.take_announcement().unwrap().unwrap().id
     });
     assert!(first < second);
+}
+
+fn a_failure_that_comes_after_a_fix_is_verified_too(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    team.news();
+    team.hunt("ann", 4, "main");
+    team.work();
+    assert_eq!((team.failures_judged, team.news()), (4, vec![]));
+    assert!(team.on("main").fix.is_some());
+
+    team.worker.presence = |_| Presence::Present;
+    team.hunt("ann", 3, "main");
+    team.work();
+    assert_eq!((team.on("main").fix, team.on("main").unproven_on), (None, Some(commit(8))));
+}
+
+impl Team {
+    /// Lets the worker go on until it has such a lease, and then puts another in its place.
+    fn pause_at(&mut self, is_it: impl Fn(&Task) -> bool) -> FakeWorker {
+        for _ in 0..100 {
+            if self.worker.leases.iter().any(|(lease, _)| is_it(&lease.task)) {
+                let mut other = FakeWorker::new("other", never);
+                other.presence = presence;
+                return std::mem::replace(&mut self.worker, other);
+            }
+            self.worker.symptom = never;
+            self.farm.round(std::slice::from_mut(&mut self.worker));
+            self.farm.db.follow_branches().unwrap();
+        }
+        panic!("no such lease came");
+    }
+}
+
+fn a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.news();
+    team.submit("ci", 8, |_, _| {});
+    let paused = team.pause_at(|task| matches!(task, Task::Judge(_)));
+    let late = team.hunt("ann", 4, "main");
+    assert_eq!(team.farm.status(late).seeds_failed, 2);
+    team.worker.presence = |_| Presence::Present;
+    team.farm.round(&mut [paused]);
+    team.work();
+    assert_eq!((team.on("main").fix, team.news()), (None, vec![]));
+    assert_eq!(team.on("main").unproven_on, Some(commit(8)));
+}
+
+fn a_slow_hunt_of_a_branch_that_has_the_fix_reopens_the_finding_there(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.hunt("bob", 5, "topic");
+    team.submit("bob", 9, |_, it| (it.branch, it.parents) = ("topic".into(), line(&[9, 8, 5])));
+    let mut paused = team.pause_at(|task| matches!(task, Task::Recheck(..)));
+    team.push(8);
+    assert!(team.on("topic").fix.is_some());
+    paused.symptom = sevenths;
+    team.farm.round(&mut [paused]);
+    team.work();
+    assert_eq!(["main", "topic"].map(|it| team.on(it).fix.is_some()), [true, false]);
+}
+
+fn a_second_name_is_not_announced_for_want_of_a_shrunk_plan(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(6);
+    team.news();
+    let id = team.submit("bob", 6, |it, _| it.goal.shrink = false);
+    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
+    assert_eq!(team.farm.finish(id, std::slice::from_mut(&mut team.worker)).findings, 1);
+    team.work();
+    team.farm.pass(Duration::from_secs(301));
+    team.work();
+    assert_eq!(team.farm.db.findings(&Filter::default()).unwrap().items.len(), 2);
+    assert_eq!(team.news(), [""; 0]);
 }
