@@ -239,13 +239,16 @@ impl Load {
         let limit = self.cluster.request_timeout + 0.5;
         let excuses = self.cluster.nodes.map(|it| it.state().not_running.clone());
         let ops = self.ops.lock().unwrap();
-        let late = ops.iter().filter(|op| op.waited > limit && !op.reply.is_closed());
-        let owed = late.map(|op| (op.answered - op.waited, op)).filter(|(began, op)| {
-            !excuses[op.node].iter().any(|(from, to)| *from <= op.answered && began <= to)
+        let waits = ops.iter().filter(|op| !op.reply.is_closed()).flat_map(|op| {
+            [(op.sent, op.mode_waited, op), (op.answered - op.waited, op.waited, op)]
         });
-        let own_time = |(began, op): &(f64, &Op)| op.waited - stalled(*began, op.answered);
-        if let Some((began, op)) = owed.max_by(|a, b| own_time(a).total_cmp(&own_time(b))) {
-            expect_within(limit, began, op.waited, op);
+        let owed = waits.filter(|&(began, waited, op)| {
+            let is_excuse = |&(from, to): &(f64, f64)| from <= began + waited && began <= to;
+            waited > limit && !excuses[op.node].iter().any(is_excuse)
+        });
+        let own_time = |&(began, took, _): &(f64, f64, &Op)| took - stalled(began, began + took);
+        if let Some((began, waited, op)) = owed.max_by(|a, b| own_time(a).total_cmp(&own_time(b))) {
+            expect_within(limit, began, waited, op);
         }
     }
 }

@@ -19,6 +19,8 @@ pub struct Op {
     pub answered: f64,
     /// Since the connection's previous reply, or since it was sent.
     pub waited: f64,
+    /// The same for a `READMODE` that went just before it, or zero.
+    pub mode_waited: f64,
     pub request: Request,
     pub reply: Reply,
 }
@@ -77,7 +79,7 @@ impl std::fmt::Display for Op {
 impl Client {
     /// Sends the requests as one pipeline, in that read mode.
     pub fn exchange(&mut self, mode: Mode, requests: Vec<Request>) -> Vec<Op> {
-        let is_new_mode = self.mode.replace(mode) != Some(mode);
+        let is_new_mode = self.mode != Some(mode);
         let mut bytes =
             if is_new_mode { encode(&["READMODE", &format!("{mode:?}")]) } else { vec![] };
         for Request { commands, is_multi } in &requests {
@@ -87,10 +89,15 @@ impl Client {
         }
         let (connection, node, sent) = (self.id, self.node, now());
         self.converse(&bytes, |client| {
-            if is_new_mode {
-                client.receive();
-            }
             let mut heard_at = sent;
+            if is_new_mode {
+                // After `UNKNOWN` it waits for a chain, and may fail.
+                if client.receive().code() != Some("UNAVAILABLE") {
+                    client.mode = Some(mode);
+                }
+                heard_at = now();
+            }
+            let (mode, mut mode_waited) = (client.mode.unwrap_or(Mode::Auto), heard_at - sent);
             let finish = |request| {
                 let (reply, answered) = (client.reply_to(&request), now());
                 let waited = answered - std::mem::replace(&mut heard_at, answered);
@@ -102,6 +109,7 @@ impl Client {
                     sent,
                     answered,
                     waited,
+                    mode_waited: std::mem::take(&mut mode_waited),
                     request,
                     reply,
                 }
