@@ -13,7 +13,7 @@ use crate::job::{self, JobOutput};
 use alloc::collections::BTreeMap;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
-use reprise_host::Host;
+use reprise_host::{Host, sometimes};
 
 /// The sum is kept up for this many checkpoints after a count.
 const CHECKPOINTS_KEPT: u32 = 64;
@@ -91,6 +91,7 @@ impl Store {
     pub(super) fn count_for_checkpoint(&mut self, host: &mut dyn Host) {
         let counts = &mut self.counts;
         if counts.jobs >= JOBS_MAX {
+            sometimes!(host, "count.given_up");
             counts.checkpoints_left = 0;
         } else if counts.awaited.is_none() {
             counts.checkpoints_left = counts.checkpoints_left.saturating_sub(1);

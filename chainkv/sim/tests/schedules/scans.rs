@@ -126,12 +126,13 @@ fn known_issue_a_later_count_times_out_after_a_burst_of_writes_to_cold_keys() {
 fn a_count_that_was_given_up_begins_again_and_is_exact() {
     let mut lab = with_cold_keys(4_000, Settings { checkpoint_keys: 400, ..Settings::default() });
     assert_eq!(lab.persist(0, "DBSIZE").as_deref(), Some(":4000"));
+    lab.story().tell(&reprise::test::Story::new().reaches("count.given_up"));
     // Each checkpoint's keys take far longer to look up than to write.
     for round in 0..4 {
         set_all(&mut lab, 4_000 + 500 * round, "new");
         assert_eq!(lab.persist(0, "DEL 00007").as_deref(), Some(":1"));
+        assert_eq!(lab.persist(0, "DBSIZE"), Some(format!(":{}", 3_999 + 500 * round)));
     }
-    assert_eq!(lab.persist(0, "DBSIZE").as_deref(), Some(":5499"));
 }
 
 #[test]
