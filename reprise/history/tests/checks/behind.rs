@@ -97,3 +97,11 @@ fn in_transactions() {
         ],
     );
 }
+
+#[test]
+fn a_non_repeatable_read_hides_no_lost_update() {
+    let lines = "1 txn append x 1; 2 txn read x read x; 2 ok nil 1; 1 ok; \
+                 1 txn read y write y 1; 2 txn read y write y 2; 1 ok nil; 2 ok nil";
+    let (history, faults) = record("transactions = 'snapshot_isolation'", lines).unwrap();
+    assert_eq!(all_anomalies(&history, &faults), ["lost update", "non-repeatable read"]);
+}

@@ -13,6 +13,7 @@ mod machines;
 mod network;
 mod operators;
 mod processes;
+mod quiet;
 mod random_calls;
 mod rates;
 mod reads;

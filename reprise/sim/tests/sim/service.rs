@@ -98,6 +98,7 @@ impl System for Store {
         };
         let tolerance = |action: &Action| match action {
             Action::DiskFull => Tolerance::Excuse,
+            Action::DiskSlow { .. } => Tolerance::Shortage,
             _ => Tolerance::Failure,
         };
         Some(Service::new(limits, tolerance, self.0.operations()))
@@ -161,6 +162,17 @@ fn faults_of_any_kinds_and_times_are_one_failure_if_one_node_explains_them() {
         symptom(&faults).unwrap(),
         "service stops for too long after blocked messages to a node"
     );
+}
+
+#[test]
+fn a_symptom_names_its_cause_though_all_disks_are_slow() {
+    let slow = json!({ "disk_slow": { "by": "50ms" } });
+    let slow = json!({ "at": "100ms", "lasts": "4s", "target": "all", "do": slow });
+    let pick = json!({ "per_million": 1_000_000 });
+    let link = json!({ "reorder": { "pick": pick, "by": "300ms", "at_least": "300ms" } });
+    let mut plan = loaded(2, &[slow, fault("1s", "3s", 2, link)]);
+    plan.settings.insert("patience_ms".into(), 200);
+    assert_eq!(run(&plan).violation.unwrap().symptom, "service stays slow after a slow link");
 }
 
 #[test]

@@ -270,6 +270,57 @@ fn a_job_is_cut_short_by_a_kill_that_it_set_off_itself() {
     }
 }
 
+/// Node 0 saves in a job at 1 s. A second job, which hits a probe, follows as soon as the node has
+/// seen the first begin, or else at 1.5 s.
+struct SavesTwice {
+    saver: Saver<true>,
+    jobs: u8,
+    has_begun: Arc<AtomicBool>,
+}
+
+impl Toy for SavesTwice {
+    fn boot(node: NodeId, host: &mut dyn Host) -> Option<Self> {
+        Some(SavesTwice { saver: Saver::boot(node, host)?, jobs: 0, has_begun: Arc::default() })
+    }
+}
+
+impl Node for SavesTwice {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let Event::Timer(timer) = event else { return };
+        host.set_timer(timer, ms(100));
+        self.saver.ticks += 1;
+        let is_due = match (self.saver.node.0, self.jobs) {
+            (0, 0) => self.saver.ticks == 10,
+            (0, 1) => self.saver.ticks == 15 || self.has_begun.load(Relaxed),
+            _ => false,
+        };
+        if is_due {
+            self.jobs += 1;
+            let (file, has_begun) = (self.saver.file.clone(), self.has_begun.clone());
+            host.spawn(Box::new(move |job| {
+                let is_second = has_begun.swap(true, Relaxed);
+                sometimes!(job, is_second, "saver.saves_again");
+                Box::new(file.write(0, b"record").and_then(|()| file.sync()))
+            }));
+        }
+    }
+}
+
+#[test]
+fn a_held_job_sets_its_fault_off_at_once_if_holding_another_has_made_it_late() {
+    let slow = slow_by_two_seconds();
+    let on = json!({ "probe": "saver.saves_again" });
+    let kill = power_loss(json!({ "target": { "nodes": [0] } }));
+    let story = tell::<SavesTwice>(&plan(json!([
+        { "at": "500ms", "lasts": "3s", "target": { "nodes": [0] }, "do": slow },
+        { "at": "0s", "on": on, "lasts": "10ms", "target": { "nodes": [1] }, "do": "pause" },
+        kill,
+    ])));
+    assert_record_lost(&story, &kill);
+    let paused_at = story.outcome.faults[1].between.unwrap().0;
+    assert!((ms(1500)..ms(1600)).contains(&paused_at), "{paused_at}");
+}
+
 /// At 1 s node 0 syncs, and only then takes the lead.
 struct Usurper(bool);
 
