@@ -1,21 +1,9 @@
 //! The guided search's signals, on the store.
 
 use chainkv_sim::ChainKv;
-use reprise::plan::{Plan, SearchStep, Seed, Violation};
-use reprise::{Attempt, Profile, Search, System, catalog};
+use reprise::plan::{Plan, SearchStep, Seed};
+use reprise::{Attempt, Profile, Search};
 use std::collections::BTreeSet;
-
-/// Whether a hunt would list this failure apart: it has a declared bug's symptom, and reached its probes.
-fn is_declared(found: &Violation, hits: &[u32]) -> bool {
-    let probes = catalog::<ChainKv>().probes;
-    let is_reached = |name: &String| {
-        probes.iter().zip(hits).any(|(probe, &hits)| probe.name == *name && hits > 0)
-    };
-    ChainKv::known_bugs()
-        .iter()
-        .filter(|bug| bug.probes.iter().all(is_reached))
-        .any(|bug| bug.property == found.property && bug.symptoms().any(|it| *it == found.symptom))
-}
 
 /// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {
@@ -28,8 +16,7 @@ fn steered_by(signals: &str) -> Vec<Plan> {
             match search.run::<ChainKv>(prepared, &mut ()).unwrap() {
                 Attempt::Again(again) => prepared = *again,
                 Attempt::Finished(run) => {
-                    let new = run.violation.as_ref().filter(|it| !is_declared(it, &run.probe_hits));
-                    break assert_eq!(new, None, "{}", plan.to_json());
+                    break assert_eq!(run.violation, None, "{}", plan.to_json());
                 }
             }
         }

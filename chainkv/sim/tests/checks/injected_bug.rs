@@ -69,6 +69,11 @@ pub trait InjectedBug: Default + 'static {
         (100, 100)
     }
 
+    /// Changes what is promised during faults.
+    fn edit_service(service: reprise::Service) -> reprise::Service {
+        service
+    }
+
     /// Looks at a run that reached its end, with the final checks' verdict.
     fn inspect(_system: &ChainKv, _verdict: &Result<(), Violation>) {}
 }
@@ -156,7 +161,7 @@ impl<S: InjectedBug> System for WithBug<S> {
     }
 
     fn service(&self) -> Option<reprise::Service> {
-        self.0.service()
+        self.0.service().map(S::edit_service)
     }
 
     fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {

@@ -7,6 +7,7 @@ mod firing;
 mod good_histories;
 mod guided;
 mod hints;
+mod ignored_renewals;
 mod injected_bug;
 mod known_bugs;
 mod limits;
