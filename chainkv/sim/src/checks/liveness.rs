@@ -62,7 +62,8 @@ pub fn check_recovered(
     let had_data =
         workload.has_begun() || workload.operator.reported_wait() == Some(Wait::OnlyCopies);
     // Nobody makes room on a disk that the data has outgrown, but a majority of others must serve.
-    let full = if are_disks_small { workload.operator.full_disks() } else { 0 };
+    // `room.rs` checks that it has.
+    let full = if are_disks_small { workload.operator.full_disks().count() } else { 0 };
     let lacks_room = full > NODES / 2 || (full > 0 && goal == Goal::WholeChain);
     if !chains.has_survivor() || (has_only_copies && had_data) || lacks_room {
         return check_running(workload);

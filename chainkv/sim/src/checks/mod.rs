@@ -45,6 +45,7 @@ mod rebuild;
 mod refusals;
 pub mod replies;
 mod rising_map;
+mod room;
 mod seen_requests;
 mod service;
 mod silence;
@@ -127,13 +128,15 @@ pub struct Checks {
     has_low_latency: bool,
     fits_timeouts: bool,
     read_latency: Span,
-    are_disks_small: bool,
+    /// Each disk's capacity, if that is limited.
+    disk_bytes: Option<u64>,
     /// When a node last accepted an order to recover, unless all five have served in one chain since.
     ordered_at: Option<Span>,
     /// Whether any write has succeeded, so that first boot is over.
     has_served: bool,
-    /// The nodes' configuration, if the run is to end with a backup and a restore.
-    backup: Option<Config>,
+    config: Config,
+    /// Whether the run is to end with a backup and a restore.
+    ends_with_backup: bool,
     /// The first violation of availability, efficiency or a resource limit. A wrong answer matters
     /// more and often comes with one of these, so it is reported only if nothing else fails.
     deferred: Option<Violation>,
@@ -167,7 +170,7 @@ use view;
 
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
-        let are_disks_small = setup.settings["disk_bytes"] > 0;
+        let disk_bytes = Some(setup.settings["disk_bytes"]).filter(|&bytes| bytes > 0);
         Checks {
             chains: Chains::default(),
             watches_nodes: true,
@@ -181,7 +184,7 @@ impl Checks {
             churn: Churn::new(&config.settings),
             files: Files::new(&config.settings),
             handlers: Handlers::default(),
-            rebuilds: Rebuilds::new(are_disks_small),
+            rebuilds: Rebuilds::new(disk_bytes.is_some()),
             silence: Silence::new(&config.settings),
             service: ServiceRecord::new(&config.settings),
             storms: Storms::default(),
@@ -189,10 +192,11 @@ impl Checks {
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             read_latency: Span::micros(setup.settings["read_latency_us"]),
-            are_disks_small,
+            disk_bytes,
             ordered_at: None,
             has_served: false,
-            backup: (setup.settings["backup"] == 1).then(|| config.clone()),
+            config: config.clone(),
+            ends_with_backup: setup.settings["backup"] == 1,
             deferred: None,
             watched: Watched::by_kind(),
         }
@@ -301,7 +305,7 @@ impl Checks {
 
     /// A process has ended by itself. A full disk is then one more failure, though no fault shows it.
     pub fn exited(&mut self, now: Span) {
-        if self.are_disks_small {
+        if self.disk_bytes.is_some() {
             self.service.excuse_moment(now);
         }
     }

@@ -1,7 +1,7 @@
 //! The checks at the end of a run, in the order in which their verdicts count.
 
 use super::durability::{self, Context};
-use super::{Checks, agreement, backup, files, linearizability, liveness, money, refusals};
+use super::{Checks, agreement, backup, files, linearizability, liveness, money, refusals, room};
 use crate::record::Record;
 use crate::workload::Workload;
 use chainkv_core::Config;
@@ -36,7 +36,7 @@ impl Checks {
             record,
             &self.chains,
             workload,
-            self.are_disks_small,
+            self.disk_bytes.is_some(),
         ))?;
         if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
@@ -60,16 +60,23 @@ impl Checks {
             self.durability.recover_all(&Context { world, record, chains: &self.chains })?;
         let rest = workload.recovery_client.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;
-        // On a small disk, a checkpoint may not fit.
-        let has_room = !self.are_disks_small;
-        for (node, disk) in disks.iter().filter(|_| is_at_rest && has_room) {
+        let mut full = Vec::new();
+        if let Some(disk_bytes) = self.disk_bytes {
+            full.extend(workload.operator.full_disks());
+            for &node in &full {
+                let config = Config { node, ..self.config.clone() };
+                self.defer(world, room::check_is_needed(world, &config, disk_bytes));
+            }
+        }
+        // On a full disk, a checkpoint may not fit.
+        for (node, disk) in disks.iter().filter(|(node, _)| is_at_rest && !full.contains(node)) {
             self.defer(world, self.files.check_at_rest(*node, disk));
         }
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
             money::check_contents(node, &contents)?;
         }
-        match self.backup.take().zip(self.chains.intact().last()) {
-            Some((config, node)) => backup::check(world, &Config { node, ..config }),
+        match self.chains.intact().last().filter(|_| self.ends_with_backup) {
+            Some(node) => backup::check(world, &Config { node, ..self.config.clone() }),
             None => Ok(()),
         }
     }

@@ -217,9 +217,9 @@ impl Operator {
         }
     }
 
-    /// How many nodes say that they have no room for their own data, with no copy beside it.
-    pub fn full_disks(&self) -> usize {
-        self.are_full.iter().filter(|&&is_full| is_full).count()
+    /// The nodes which say that they have no room for their own data, with no copy beside it.
+    pub fn full_disks(&self) -> impl Iterator<Item = NodeId> {
+        (0..NODES as u8).map(NodeId).filter(|node| self.are_full[node.index()])
     }
 
     /// A field on which all five nodes agree.

@@ -5,7 +5,9 @@ use super::{fires, quiet, with};
 use crate::injected_bug::InjectedBug;
 use crate::plan;
 use chainkv_core::CheckEvent;
-use reprise::{Disk, File};
+use chainkv_sim::ChainKv;
+use reprise::plan::Seed;
+use reprise::{Disk, File, Profile, expand};
 use serde_json::json;
 use std::sync::Arc;
 
@@ -106,4 +108,26 @@ fn resource_limits_catches_a_stray_log_file() {
     }
     let sizes = [("segment_bytes", 1_024), ("checkpoint_bytes", 8_192), ("log_retain_bytes", 0)];
     fires::<LeavesStrayFile>(&with(quiet(), &sizes), "resource_limits", "a stray log file");
+}
+
+#[test]
+fn resource_limits_catches_a_leak_that_fills_a_small_disk() {
+    /// A file grows at each sync, until it has all the room but what the log needs.
+    #[derive(Default)]
+    struct LeaksSpace;
+    impl InjectedBug for LeaksSpace {
+        fn sync(&mut self, disk: &dyn Disk, file: &Arc<dyn File>) -> Arc<dyn File> {
+            if disk.free_bytes().unwrap() > 16_000 {
+                let leaked = disk.open_or_create("leaked").unwrap();
+                leaked.write(leaked.size().unwrap(), &[1; 1_000]).unwrap();
+            }
+            file.clone()
+        }
+    }
+    let profile = include_str!("../../../profiles/small-disks.toml");
+    let mut plan = expand::<ChainKv>(&Profile::parse::<ChainKv>(profile).unwrap(), Seed(0));
+    plan.faults.clear();
+    // Whether `liveness` fails too depends on which disks fill first.
+    plan.report.properties = vec!["resource_limits".into()];
+    fires::<LeaksSpace>(&plan, "resource_limits", "a disk is full though the data fits");
 }
