@@ -42,7 +42,10 @@ fn killing_workers_the_coordinator_or_the_whole_farm_loses_nothing() {
                     assert_is_whole(&answer, &wanted);
                     assert_same(&copy, &wanted);
                 }
-                copy => assert_guided_results_agree(t, &copy, &state),
+                copy => {
+                    assert_eq!(answer["seeds_checked"], copy["seeds_checked"], "it gave up");
+                    assert_guided_results_agree(t, &copy, &state);
+                }
             }
             for found in answer["findings"].list() {
                 let as_finding = fingerprint(t, "", &format!("{} --state={user}", found["id"]));
@@ -115,8 +118,10 @@ fn failures_reported_after_their_lease_leave_the_statistics_exact() {
         let words = t.build(Build::Two) + " --seeds=0..4000";
         let (wanted, farm) = (undisturbed(t, &words), Farm::up(t, 1));
         let (mut hunts, worker) = (Hunts::start(&farm, &words), farm.parts("work")[0]);
-        let mut expiries = 0;
+        let (mut expiries, mut freezes) = (0, 0);
         while expiries < 2 {
+            freezes += 1;
+            assert!(freezes <= 20, "the frozen worker keeps having no lease to lose");
             hunts.await_progress(&farm);
             let before = farm.count("leases_expired");
             // So that it has failures which it has not yet reported.

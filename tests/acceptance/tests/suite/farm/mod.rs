@@ -95,4 +95,5 @@ fn assert_is_whole(answer: &Value, wanted: &Value) {
     for field in ["seeds_checked", "seeds_failed"] {
         assert_eq!(answer[field], wanted[field], "the hunt's own `{field}`");
     }
+    assert_eq!(findings_of(answer), wanted["findings"], "the hunt's own findings");
 }

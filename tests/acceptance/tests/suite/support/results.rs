@@ -5,18 +5,24 @@ use super::*;
 /// All of a campaign that must not depend on how it was run. Each finding must replay.
 pub fn results(t: &Case, campaign: &str, state: &str) -> Value {
     let report = t.reprise(0, format!("report {campaign} --state={state}"));
-    let mut findings = Vec::new();
     for found in report["findings"].list() {
         read(found["plan"].text());
         t.reprise(1, format!("replay {} --state={state}", found["id"]));
-        findings.push(json!([found["property"], found["seeds"], found["shrunk"]]));
     }
-    findings.sort_by_key(Value::to_string);
+    let findings = findings_of(&report);
     let mut results = json!({ "findings": findings, "failing": failing(t, campaign, state) });
     for field in ["seeds_checked", "seeds_failed", "stats", "coverage"] {
         results[field] = report[field].clone();
     }
     results
+}
+
+/// What two hunts of the same seeds must agree on about their findings.
+pub fn findings_of(report: &Value) -> Value {
+    let outline = |found: &Value| json!([found["property"], found["seeds"], found["shrunk"]]);
+    let mut findings = Vec::from_iter(report["findings"].list().iter().map(outline));
+    findings.sort_by_key(Value::to_string);
+    findings.into()
 }
 
 pub fn failing(t: &Case, campaign: &str, state: &str) -> Vec<String> {
