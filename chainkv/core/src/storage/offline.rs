@@ -44,6 +44,11 @@ pub fn recover(disk: Arc<dyn Disk>, config: &Config) -> Result<Recovered, Storag
 }
 
 impl Recovered {
+    /// Whether the manifest names the table in this file.
+    pub fn has_table(&self, name: &str) -> bool {
+        self.store.table.view().files().iter().any(|file| file.id.name() == name)
+    }
+
     /// Every key and value, after applying the log up to `index` or its end.
     pub fn contents_at(mut self, index: u64) -> Result<BTreeMap<Bytes, Bytes>, StorageError> {
         while self.store.applied().index < index.min(self.last_position.index) {

@@ -1,5 +1,5 @@
-//! Verifies that a node which ends the run waiting for room needs that room. The files that a boot
-//! would keep, with the free space that the manual asks for, must be more than its disk holds.
+//! Verifies that a node which ends the run waiting for room needs that room. The files that hold
+//! its data, with the free space that the manual asks for, must be more than its disk holds.
 //!
 //! It does not check how much of the manifest's tables is dead. `log_size.rs` checks the log.
 
@@ -17,11 +17,15 @@ pub fn check_is_needed(
     disk_bytes: u64,
 ) -> Result<(), Violation> {
     let (node, disk) = (config.node, world.durable_copy(config.node));
-    // This removes stray tables from the copy. Of a damaged disk, all of them count.
-    _ = chainkv_core::recover(disk.clone(), config);
+    let recovered = chainkv_core::recover(disk.clone(), config).ok();
     let names = disk.list().expect("a copy has no faults");
     let size = |name: &String| disk.open(name).and_then(|it| it.size()).expect("it was listed");
-    let is_data = |name: &&String| DATA_FILES.iter().any(|start| name.starts_with(start));
+    // On a disk that is damaged or has part of a copy, any table may be needed.
+    let recovered = recovered.filter(|_| !names.iter().any(|it| it.starts_with("state.incoming")));
+    let is_data = |name: &&String| match &recovered {
+        Some(recovered) if name.starts_with("table.") => recovered.has_table(name),
+        _ => DATA_FILES.iter().any(|start| name.starts_with(start)),
+    };
     let kept: u64 = names.iter().filter(is_data).map(size).sum();
     let Settings { checkpoint_bytes, table_bytes, level_ratio, .. } = config.settings;
     let merge = 2 * level_ratio * table_bytes;
