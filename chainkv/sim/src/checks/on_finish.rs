@@ -60,16 +60,16 @@ impl Checks {
             self.durability.recover_all(&Context { world, record, chains: &self.chains })?;
         let rest = workload.recovery_client.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;
-        let mut full = Vec::new();
-        if let Some(disk_bytes) = self.disk_bytes {
-            full.extend(workload.operator.full_disks());
-            for &node in &full {
+        // Once the store has recovered, the operator's news of the disks may be old.
+        if let Some((disk_bytes, _)) = self.disk_bytes.zip(workload.recovery_client.unmet()) {
+            for node in workload.operator.full_disks() {
                 let config = Config { node, ..self.config.clone() };
                 self.defer(world, room::check_is_needed(world, &config, disk_bytes));
             }
         }
-        // On a full disk, a checkpoint may not fit.
-        for (node, disk) in disks.iter().filter(|(node, _)| is_at_rest && !full.contains(node)) {
+        // On a small disk, a checkpoint may not fit.
+        let has_room = self.disk_bytes.is_none();
+        for (node, disk) in disks.iter().filter(|_| is_at_rest && has_room) {
             self.defer(world, self.files.check_at_rest(*node, disk));
         }
         if let Some((node, contents)) = agreement::check_contents(&self.chains, disks)? {
