@@ -167,6 +167,7 @@ impl System for ChainKv {
             cluster: CLUSTER,
             place: 0,
             ended_lineages: Vec::new(),
+            served_lineage: None,
             settings,
             never_frozen: false,
             secrets,
@@ -329,7 +330,7 @@ impl System for ChainKv {
         {
             self.record.learn(event, world.now());
         }
-        self.checks.observe_replaced(world, seen)
+        self.checks.observe_replaced(world, &self.record, seen)
     }
 
     fn observe_tool(

@@ -1,9 +1,10 @@
 //! The borrower's side of a loan of cores. [`LoanTerms`] says what a loan is.
 
-use crate::api::{Client, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
+use crate::api::{Client, LentRun, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES_MAX, Order};
 use reprise_driver::runner::{BuildId, Run, RunError};
 use reprise_driver::triage::{Lender, RunMode};
 use reprise_plan::{FailureKind, Plan};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -13,8 +14,8 @@ const POLL: Duration = Duration::from_millis(100);
 const SLOW_POLL: Duration = Duration::from_secs(1);
 /// The cores are given back when no run has been under way for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
-/// The borrower repeats one lent run in so many, and more of the first. Its one core must keep up with
-/// the most helpers that it can have.
+/// The borrower repeats one lent run in so many, more of the first, and the first of each worker. Its one
+/// core must keep up with the most helpers that it can have.
 const REPEAT_EVERY: u64 = 2 * LoanTerms::CORES_MAX as u64;
 
 /// How many cores a borrower has, and how many it asks for.
@@ -47,6 +48,8 @@ struct State {
     orders: u64,
     /// The runs that the farm has made, and their CPU time.
     borrowed: (u64, Duration),
+    /// The workers of which a pass has been repeated, on each build.
+    tried: BTreeSet<(i64, BuildId)>,
 }
 
 impl Loan {
@@ -97,7 +100,7 @@ impl Loan {
         Some(state.orders)
     }
 
-    fn order(&self, number: u64, order: &Order) -> Option<Run> {
+    fn order(&self, number: u64, order: &Order) -> Option<LentRun> {
         let text = serde_json::to_string(order).ok().filter(|it| it.len() <= ORDER_BYTES_MAX)?;
         let request = LoanRequest::Order((number, text));
         loop {
@@ -116,16 +119,19 @@ impl Loan {
     ) -> Result<Run, RunError> {
         let mut lent = None;
         if let Some(number) = self.take_core(true) {
-            lent = self.order(number, order);
-            let mut count = 0;
+            let (answer, mut is_repeated) = (self.order(number, order), false);
             self.change(|state| {
                 state.lent_busy -= 1;
-                if let Some(run) = &lent {
-                    count = state.borrowed.0 + 1;
+                if let Some(LentRun { worker, run }) = &answer {
+                    let count = state.borrowed.0 + 1;
                     state.borrowed = (count, state.borrowed.1 + run.cpu);
+                    is_repeated = (run.failure.is_none()
+                        && state.tried.insert((*worker, order.build.clone())))
+                        || count.is_power_of_two()
+                        || count.is_multiple_of(REPEAT_EVERY);
                 }
             });
-            let is_repeated = count.is_power_of_two() || count.is_multiple_of(REPEAT_EVERY);
+            lent = answer.map(|it| it.run);
             match lent {
                 Some(run) if !is_repeated => return Ok(run),
                 _ => self.take_core(false),
@@ -232,11 +238,13 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
     };
     let database = crate::fixtures::TestDatabase::sqlite();
     let ((_coordinator, client), build) = (crate::fixtures::serve(&database), BuildId::of(&[]));
-    for lent_hash in [1, 2] {
+    // The third run is in no sample, but is its worker's first.
+    for (runs_before, lent_hash) in [(0, 1), (0, 2), (2, 1), (2, 2)] {
         let key = crate::api::Key::random();
         let helper = client.with_token(&key);
         let terms = LoanTerms { key, build: build.clone(), other_build: None, campaign: None };
         let loan = Loan::open(&client, terms, Cores { own: 1, wanted: 1, after: Duration::ZERO });
+        loan.change(|state| state.borrowed.0 = runs_before);
         // Its own core is busy until the helper has the order.
         loan.take_core(false);
         let result = std::thread::scope(|scope| {
@@ -245,7 +253,10 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
                 let next = || helper.about_loan(&LoanRequest::Next(lease, None));
                 while !matches!(next(), Ok(LoanReply::Order(_))) {}
                 loan.change(|state| state.own_free += 1);
-                let answer = (1, serde_json::to_string(&run(lent_hash)).unwrap());
+                let answer = (
+                    1,
+                    serde_json::to_string(&LentRun { worker: 7, run: run(lent_hash) }).unwrap(),
+                );
                 helper.about_loan(&LoanRequest::Leave(lease, Some(answer))).unwrap();
             });
             let plan = crate::fixtures::fake::plan(reprise_plan::Seed(0));
@@ -255,15 +266,53 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
     }
 }
 
+/// The URL of a balancer that picks one of these at random for each request.
+#[cfg(test)]
+fn balancer(urls: Vec<String>) -> String {
+    use std::io::{BufRead, BufReader, Write, copy};
+    let listener = std::net::TcpListener::bind(crate::fixtures::own_address()).unwrap();
+    let (url, mut luck) =
+        (format!("http://{}", listener.local_addr().unwrap()), fastrand::Rng::with_seed(1));
+    let mut pass_on = move |mut client: std::net::TcpStream| {
+        let address = urls[luck.usize(..urls.len())].trim_start_matches("http://");
+        let mut server = std::net::TcpStream::connect(address)?;
+        let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
+        request.read_line(&mut line)?;
+        write!(server, "{line}connection: close\r\n")?;
+        let mut rest = server.try_clone()?;
+        std::thread::spawn(move || copy(&mut request, &mut rest));
+        copy(&mut server, &mut client).and(client.shutdown(std::net::Shutdown::Both))
+    };
+    std::thread::spawn(move || listener.incoming().flatten().for_each(|it| drop(pass_on(it))));
+    url
+}
+
 #[test]
-#[should_panic(expected = "no such loan is open here")]
-fn known_issue_a_loan_is_known_only_to_the_coordinator_that_opened_it() {
+fn a_loan_is_found_behind_a_balancer_that_picks_a_coordinator_for_each_request() {
     let database = crate::fixtures::TestDatabase::sqlite();
-    let [(_one, opener), (_other, client)] = [(); 2].map(|()| crate::fixtures::serve(&database));
+    let all = [(); 4].map(|()| crate::fixtures::serve(&database));
     let (key, build) = (crate::api::Key::random(), BuildId::of(&[]));
-    let terms = LoanTerms { key, build, other_build: None, campaign: None };
-    opener.open_loan(&terms).unwrap();
-    let ask = |client: Client| client.with_token(&terms.key).about_loan(&LoanRequest::Want(0));
-    assert!(ask(opener).is_ok());
-    ask(client.apart()).unwrap();
+    let url = balancer(all.iter().map(|it| it.0.url().into()).collect());
+    let client = Client::new(&url, &key.0, None).unwrap().apart();
+    all[0].1.open_loan(&LoanTerms { key, build, other_build: None, campaign: None }).unwrap();
+    let missed = (0..200).filter(|_| client.about_loan(&LoanRequest::Want(0)).is_err()).count();
+    // Attempts also end after a second, which a busy machine may take.
+    assert!(missed <= 4, "{missed} of 200 requests missed it");
+}
+
+#[test]
+#[should_panic(expected = "cores for one run")]
+fn known_issue_a_borrower_asks_for_all_its_cores_while_it_makes_one_run_at_a_time() {
+    use crate::fixtures::{TestDatabase, fake, serve};
+    let (database, key) = (TestDatabase::sqlite(), crate::api::Key::random());
+    let (_coordinator, client) = serve(&database);
+    let build = client.upload(b"build").unwrap();
+    let terms = LoanTerms { key, build: build.clone(), other_build: None, campaign: None };
+    let loan = Loan::open(&client, terms, Cores { own: 1, wanted: 32, after: Duration::ZERO });
+    let jobs = || database.text("SELECT CAST(count(*) AS TEXT) FROM jobs").parse::<u32>().unwrap();
+    let _ = loan.run(&build, &fake::plan(reprise_plan::Seed(0)), RunMode::Once, &mut || {
+        (0..600).take_while(|_| jobs() == 0).for_each(|_| std::thread::sleep(POLL));
+        Err(RunError::DiffersElsewhere)
+    });
+    assert!(jobs() < 8, "it asks for {} cores for one run", jobs());
 }

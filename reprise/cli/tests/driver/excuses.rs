@@ -34,6 +34,16 @@ fn declaring_an_old_bug_does_not_excuse_its_twin_though_that_is_met_first() {
     assert_eq!(passed["findings"][0]["excuse"], "inherited");
 }
 
+/// A declaration has no build of its own that lacks the twin.
+#[test]
+#[should_panic(expected = "the hunt passed")]
+fn known_issue_a_declaration_excuses_no_twin() {
+    let workdir = Workdir::new();
+    let head = workdir.plant("head", &[OLD, TWIN, DECLARED]);
+    let hunt = workdir.run(&format!("hunt {head} {} -j1", one_of(&workdir, 5000..9000)));
+    assert!(!hunt.succeeded(), "the hunt passed");
+}
+
 #[test]
 fn a_change_may_declare_a_bug_that_it_exposes() {
     let workdir = Workdir::new();
@@ -158,6 +168,20 @@ fn runs_with_no_verdict_are_not_inherited_and_ignoring_them_all_is_no_pass() {
 }
 
 #[test]
+fn a_rare_run_with_no_verdict_holds_up_a_change_only_if_it_may_hide_a_new_bug() {
+    let workdir = Workdir::new();
+    let lots = format!("{}..{}", workdir.lot(0), workdir.lot(0) + 1);
+    let hard = format!("{lots}/1/unsupported/long/Too long.");
+    let head = workdir.plant("head", &[&hard]);
+    for (on_base, status) in [(&*hard, 0), ("# nothing", 2)] {
+        workdir.plant("base", &[on_base]);
+        let gate = format!("hunt {head} --base ./base --seeds 0..60 --no-shrink -j2 --junit j.xml");
+        workdir.json(status, &format!("{gate} --state {status}"));
+        assert_eq!(workdir.read("j.xml").contains("<error"), status == 2);
+    }
+}
+
+#[test]
 fn the_reference_profile_leaves_out_a_symptom_beside_declarations_and_in_a_gate() {
     let workdir = Workdir::new();
     workdir.plant("base", &[]);
@@ -224,6 +248,21 @@ fn deleting_the_broken_assertion_is_no_fix() {
         workdir.run(&format!("{verify} --build ./unchecked")).text(3).contains("lottery.ready")
     );
     workdir.json(0, &format!("{verify} --build ./fixed"));
+}
+
+#[test]
+fn changing_the_broken_assertions_condition_is_no_fix() {
+    let workdir = Workdir::new();
+    let buggy = workdir.plant("buggy", &["# even lots fail an assertion at boot"]);
+    let found = workdir.json(1, &format!("hunt {buggy} --seeds 0..9 -j1"));
+    workdir.plant("weaker", &[]);
+    let (mut executable, condition) = (std::fs::read(workdir.path("weaker")).unwrap(), b"!asserts");
+    let start = executable.windows(condition.len()).position(|it| it == condition).unwrap();
+    executable[start..][..condition.len()].copy_from_slice(b"lot >= 0");
+    std::fs::write(workdir.path("weaker"), executable).unwrap();
+    let verify = format!("verify {} -j2 --build ./weaker", text(&found["findings"][0]["id"]));
+    let answer = workdir.run(&format!("{verify} --seeds 0 --variations 256")).text(3);
+    assert!(answer.contains("!asserts"), "{answer}");
 }
 
 #[test]

@@ -89,6 +89,25 @@ fn a_hunt_on_a_farm_passes_only_once_every_failure_of_its_state_directory_has_ru
 }
 
 #[test]
+fn the_failures_that_a_restore_has_lost_are_run_from_their_copy() {
+    let mut cluster = Cluster::on_sqlite();
+    let record = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
+    record.execute("VACUUM INTO ?", [cluster.workdir.path("backup.sqlite").to_str()]).unwrap();
+    let (old, worker) = (cluster.workdir.plant("old", &[ALWAYS]), cluster.work("east"));
+    let found = cluster.json(1, &format!("hunt {old} --seeds 0..100"));
+    drop(worker);
+    (cluster.coordinator, cluster.database) = (None, "backup.sqlite".into());
+    cluster.serve_again();
+    let (clean, _worker) = (cluster.workdir.plant("clean", &[]), cluster.work("west"));
+    // The first of these takes the lost campaign's number.
+    for _ in 0..2 {
+        cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
+    }
+    let rest = partial_fix(&cluster, outside_the_sample(&found, 100));
+    cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
+}
+
+#[test]
 fn the_copy_of_a_hunt_that_passed_shows_that_failures_are_missing() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
@@ -120,6 +139,15 @@ fn the_copy_of_a_colleagues_hunt_does_not_make_up_for_missing_failures() {
 
 #[test]
 fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run() {
+    verify_beside_another_branch(false);
+}
+
+#[test]
+fn verify_leaves_out_the_same_with_a_copy_of_their_campaign() {
+    verify_beside_another_branch(true);
+}
+
+fn verify_beside_another_branch(is_copied: bool) {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
     let (old, bob) = (workdir.plant("old", &[ALWAYS]), cluster.make_token("colleague", "user"));
@@ -138,9 +166,11 @@ fn verify_leaves_out_only_failures_of_other_branches_that_neither_build_can_run(
 
     hunt_as_bob("--seeds 10..15 --branch topic --commit aaaaaaa");
     assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
-    cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
-    cluster.json(1, &hunt);
-    assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6, "with a copy of his campaign");
+    if is_copied {
+        cluster.run(&format!("report {}", text(&cluster.latest()["campaign"])));
+        cluster.json(1, &hunt);
+        assert_eq!(cluster.json(0, &verify)["failures_not_rerun"], 6);
+    }
     // Here it is the edit that makes the build refuse them.
     cluster.json(3, &format!("{verify} --before ./topic"));
     hunt_as_bob("--seeds 20..25 --branch main --commit ccccccc");
@@ -257,4 +287,26 @@ fn a_whole_fix_is_fixed_beside_another_bug_of_its_property() {
         let verify = format!("verify {} --build ./new -j1 --seeds 64", text(&finding["id"]));
         cluster.json((finding["symptom"] == "s1").into(), &verify);
     }
+}
+
+#[test]
+fn findings_that_do_not_fit_in_a_submission_are_rechecked_before_it() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let (old, clean) = (workdir.plant("old", &[ALWAYS]), workdir.plant("clean", &[]));
+    workdir.json(1, &format!("hunt {old} --seeds 0..1 --no-shrink -j1"));
+    // Each has a lot of its own, and a plan of 700 kB.
+    let copies =
+        "WITH RECURSIVE numbers (n) AS (SELECT 0 UNION SELECT n + 1 FROM numbers WHERE n < 9)
+        INSERT INTO findings SELECT campaign, json_quote('F-' || n), json_set(finding, '$.id', 'F-' || n,
+            '$.plan.settings.lot', n, '$.plan.note', hex(zeroblob(350000))), seeds FROM findings, numbers";
+    let results = rusqlite::Connection::open(workdir.path(".reprise/results.sqlite")).unwrap();
+    results.execute_batch(copies).unwrap();
+    let sound = cluster.json(0, &format!("hunt {clean} --seeds 1..2"));
+    let is_shed =
+        |lot: &u8| list(&sound["rechecks"]).iter().all(|it| it["id"] != format!("F-{lot}"));
+    let lot = (0..10).find(is_shed).unwrap();
+    let rest =
+        workdir.plant("rest", &[&ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1))]);
+    cluster.json(1, &format!("hunt {rest} --seeds 1..2 --no-shrink"));
 }

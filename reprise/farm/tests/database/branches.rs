@@ -101,10 +101,20 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, is_reset, tip, tip_at, parents) = Default::default();
+            let (is_modified, is_standing, is_reset, tip, tip_at, parents, repositories) =
+                Default::default();
             let (branch, commit) = ("main".into(), commit(number));
-            let mut source =
-                Source { branch, commit, is_modified, is_standing, is_reset, tip, tip_at, parents };
+            let mut source = Source {
+                branch,
+                commit,
+                is_modified,
+                is_standing,
+                is_reset,
+                tip,
+                tip_at,
+                parents,
+                repositories,
+            };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());
             edit(it, &mut source);
@@ -350,6 +360,19 @@ fn what_a_user_had_verified_under_layout_10_stays_closed(database: TestDatabase)
         assert!(team.farm.db.results(id).unwrap().rechecks[0].is_closed_by_user());
         assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
     }
+
+    // A worker of that version had spooled the next hunt's result.
+    team.submit("ann", 8, |_, _| {});
+    while !matches!(team.worker.task(), Some(Task::Recheck(_))) {
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+    }
+    team.worker.work(u64::MAX);
+    let spooled = &mut team.worker.outbox.last_mut().unwrap().batch.rechecks[0];
+    (spooled.is_verified_by_user, spooled.on_farm) = Default::default();
+    team.work();
+    team.submit("ann", 8, |_, _| {});
+    team.work();
+    assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
 }
 
 fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {
@@ -707,4 +730,16 @@ fn filters_take_text_as_text(database: TestDatabase) {
         (days.len(), sum(|it| it.campaigns), sum(|it| it.failed), sum(|it| it.opened)),
         (30, 2, 1, 1)
     );
+}
+
+#[test]
+#[should_panic(expected = "one bug has two names")]
+fn known_issue_a_bug_whose_recheck_passes_by_luck_gets_a_second_name() {
+    let mut team = with_a_finding(TestDatabase::sqlite());
+    let id = team.submit("ann", 6, |_, _| {});
+    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
+    team.farm.finish(id, std::slice::from_mut(&mut team.worker));
+    team.work();
+    let all = team.farm.db.findings(&Filter::default()).unwrap().items;
+    assert_eq!(all.len(), 1, "one bug has two names");
 }

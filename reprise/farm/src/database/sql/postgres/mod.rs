@@ -3,6 +3,7 @@
 //! The asynchronous driver is used from blocking code, because only that way can every wait have a
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
+mod attached;
 mod following;
 mod hosts;
 mod keepalive;
@@ -132,20 +133,12 @@ impl Backend for Postgres {
         };
     }
 
-    /// A dump keeps none of this. A copy of the files keeps all but the port and, if promoted, the timeline.
-    fn home(&self, sql: &mut Sql) -> Result<String, Error> {
-        let query =
-            "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID), current_setting('port')),
-                         CAST(has_function_privilege('pg_control_system()', 'EXECUTE') AS INTEGER)
-                             + CAST(0 AS BIGINT)
+    /// A dump keeps none of this. A copy of the files runs in another server, which started at another time.
+    fn home(&self, sql: &mut Sql, _: &str) -> Result<String, Error> {
+        let query = "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID),
+                         extract(epoch FROM pg_postmaster_start_time()))
                      FROM pg_database WHERE datname = current_database()";
-        let (mut home, may_ask): (String, bool) = sql.one(query, values![])?;
-        if may_ask {
-            let query = "SELECT concat_ws(' ', '', system_identifier,
-                             left(pg_walfile_name(pg_current_wal_lsn()), 8)) FROM pg_control_system()";
-            home += &sql.one::<String>(query, values![])?;
-        }
-        Ok(home)
+        sql.one(query, values![])
     }
 
     fn dialect(&self) -> &'static Dialect {
@@ -158,7 +151,7 @@ impl Backend for Postgres {
                                 WHERE tablename = 'farm' AND schemaname = ANY(current_schemas(false))",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
                      farm, ledger, progress, workers, leases, jobs, checked, tallies, findings,
-                     corpus_news, tracker, untracked, tracked_findings",
+                     corpus_news, tracker, untracked, tracked_findings, named_failures",
             has_row_locks: true,
         }
     }
@@ -173,9 +166,9 @@ impl Open {
             for it in statements {
                 if let Entry::Vacant(vacant) = prepared.entry(it.shape()) {
                     let now = "CAST(extract(epoch FROM clock_timestamp()) * 1000 AS BIGINT)";
-                    vacant.insert(
-                        in_time(client.prepare(&it.expanded().replace("NOW_MS", now))).await?,
-                    );
+                    let each = "unnest(CAST($1 AS BIGINT[])) AS value";
+                    let text = it.expanded().replace("NOW_MS", now).replace("EACH($1)", each);
+                    vacant.insert(in_time(client.prepare(&text)).await?);
                 }
             }
             let mut calls = Vec::new();
@@ -225,14 +218,12 @@ impl Connection for Open {
         if begins_writing {
             statements.insert(1, &settings);
         }
-        let [has_written, place] = [hosts::HAS_WRITTEN, hosts::PLACE].map(|text| Statement {
-            text,
-            rows: 1,
-            values: values![],
-        });
+        let place = if self.hosts.is_some() { hosts::PLACE } else { attached::PLACE };
+        let [has_written, place] =
+            [hosts::HAS_WRITTEN, place].map(|text| Statement { text, rows: 1, values: values![] });
         let commits = self.is_writing && statements.last().is_some_and(|it| it.text == COMMIT);
-        let hosts = self.hosts.clone().filter(|_| commits);
-        if hosts.is_some() {
+        let is_confirmed = commits && (self.hosts.is_some() || !self.trust.durability);
+        if is_confirmed {
             statements.insert(statements.len() - 1, &has_written);
             statements.push(&place);
         }
@@ -243,13 +234,21 @@ impl Connection for Open {
         if begins_writing && let Value::Text(risk) = &answers.remove(1)[0][0] {
             settings::judge(risk)?;
         }
-        if let Some(hosts) = hosts {
+        if is_confirmed {
             let place = match answers.pop().iter().flatten().flatten().next() {
                 Some(&Value::Int(place)) if !self.trust.durability => Some(place),
                 _ => None,
             };
-            if !answers.remove(answers.len() - 2).is_empty() {
-                self.session.block_on(hosts.confirm(self.timeline, place))?;
+            let has_written = !answers.remove(answers.len() - 2).is_empty();
+            let Open { session, hosts, timeline, .. } = self;
+            match (hosts, place) {
+                (Some(hosts), _) if has_written => {
+                    session.block_on(hosts.confirm(*timeline, place))?
+                }
+                (None, Some(place)) if has_written => {
+                    session.block_on(attached::confirm(&session.client, place))?;
+                }
+                _ => {}
             }
         }
         Ok(answers)
