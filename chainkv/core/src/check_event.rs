@@ -68,7 +68,7 @@ pub enum CheckEvent {
     /// A checkpoint of the log up to `index` is durable.
     Checkpointed { index: u64 },
     /// It removed checkpointed log files.
-    LogTrimmed,
+    LogTrimmed { free_bytes: Option<u64> },
     /// This much of a peer's snapshot is durable.
     SnapshotSaved { lender: NodeId, bytes: u64 },
     /// It no longer needs that snapshot.

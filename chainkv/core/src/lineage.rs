@@ -4,10 +4,9 @@
 
 use crate::codec::layout;
 use crate::{Epoch, Position};
-use alloc::vec::Vec;
 use core::fmt;
 
-/// Machines remember the IDs of earlier ones; see [`Lineage::ancestry`].
+/// A disk that has missed more forced recoveries than this is taken for an unrelated one.
 const ANCESTORS: usize = 8;
 /// In an ID, this stands for any greater number of open entries too.
 const OPEN_MAX: u64 = 0xffff;
@@ -75,19 +74,9 @@ impl Lineage {
         Lineage { id, epoch, fork, ancestors }
     }
 
-    /// Its ancestors, parent first, and then those that follow the oldest in an `earlier` such list.
-    pub(crate) fn ancestry(&self, earlier: &[LineageId]) -> Vec<LineageId> {
-        let oldest = self.ancestors[ANCESTORS - 1].id;
-        let remote = earlier.iter().copied().skip_while(|&id| id != oldest).skip(1);
-        let named = self.ancestors.iter().map(|it| it.id);
-        named.chain(remote).filter(|&id| id != LineageId::default()).collect()
-    }
-
-    /// This lineage as it is told to a disk of an ancestor that it no longer names. How much of that
-    /// was kept is forgotten, so the disk must set all of its data aside.
-    pub(crate) fn naming(mut self, ancestor: LineageId) -> Lineage {
-        self.ancestors[ANCESTORS - 1] = Ancestor { id: ancestor, kept: Position::default() };
-        self
+    /// The ancestors that it names, parent first.
+    pub(crate) fn ancestry(&self) -> impl Iterator<Item = LineageId> + Clone {
+        self.ancestors.iter().map(|it| it.id).filter(|&id| id != LineageId::default())
     }
 
     pub(crate) fn is_child_of(&self, parent: &Lineage) -> bool {

@@ -34,7 +34,7 @@ impl Stats {
                 self.chain_changes_in_flight += u64::from(record.in_flight > 0);
             }
             CheckEvent::Checkpointed { .. } => self.checkpoints += 1,
-            CheckEvent::LogTrimmed => self.log_trims += 1,
+            CheckEvent::LogTrimmed { .. } => self.log_trims += 1,
             CheckEvent::SnapshotInstalled => self.snapshots_installed += 1,
             CheckEvent::CaughtUp => self.catch_ups += 1,
             _ => {}

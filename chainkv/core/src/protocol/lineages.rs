@@ -8,11 +8,8 @@ use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::storage::Store;
-use crate::{
-    CheckEvent, Epoch, Lineage, LineageId, Message, NODES, Position, Processes, Slowness, Status,
-};
+use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
 use alloc::format;
-use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
 /// By this many ticks after its boot, a node has heard every peer that it can.
@@ -28,16 +25,13 @@ pub(super) struct Lineages {
     heard: [Option<(Status, Instant)>; NODES],
     /// The tick after which this node last changed its lineage, and how often it did.
     changes: (u64, u32),
-    /// The [`Lineage::ancestry`] of this node's lineage.
-    ancestry: Vec<LineageId>,
     /// The lineage in which a process on this machine last became a voter.
     pub(super) served: Option<LineageId>,
 }
 
 impl Lineages {
     pub(super) fn new(store: &Store) -> Lineages {
-        let ancestry = store.log.lineage().ancestry(&store.config.ended_lineages);
-        Lineages { ancestry, served: store.config.served_lineage, ..Lineages::default() }
+        Lineages { served: store.config.served_lineage, ..Lineages::default() }
     }
 }
 
@@ -61,34 +55,19 @@ impl Protocol {
 
     /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
     pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
-        self.voted_in.map(|_| self.lineages.ancestry.iter().copied())
+        self.voted_in.map(|_| self.lineage().ancestry())
     }
 
     pub(crate) fn served_lineage(&self) -> Option<LineageId> {
         self.lineages.served
     }
 
-    /// Sends a heartbeat to each peer, in which the lineage names the peer's own if it descends from that.
-    pub(super) fn announce(&self, io: &mut Io<'_>, status: Status) {
-        let remote_ancestor = |node: NodeId| {
-            let theirs = &self.lineages.heard[node.index()].as_ref()?.0.lineage;
-            let is_ancestor = self.lineages.ancestry.contains(&theirs.id);
-            (is_ancestor && !status.lineage.descends_from(theirs)).then_some((node, theirs.id))
-        };
-        let others = all_nodes().filter(|&node| remote_ancestor(node).is_none());
-        io.send_to_peers(others, &Message::Heartbeat(status));
-        for (node, id) in all_nodes().filter_map(remote_ancestor) {
-            let lineage = status.lineage.naming(id);
-            io.send_to_peers([node], &Message::Heartbeat(Status { lineage, ..status }));
-        }
-    }
-
     /// Whether this machine has served in a history that its present lineage does not go on from. A
     /// recovery ends more than its ancestors: a backup knows nothing of the lineages that came after it.
     pub(super) fn lacks_recovery(&self) -> bool {
-        let (own, Lineages { served, ancestry, .. }) = (self.lineage().id, &self.lineages);
+        let (own, served) = (self.lineage().id, self.lineages.served);
         let has_strayed = own != LineageId::default()
-            && served.is_some_and(|served| served != own && !ancestry.contains(&served));
+            && served.is_some_and(|id| id != own && self.lineage().ancestry().all(|it| it != id));
         self.voted_in.is_none() && (has_strayed || self.store.config.ended_lineages.contains(&own))
     }
 
@@ -331,9 +310,6 @@ impl Protocol {
     /// The log takes the lineage to the disk no later than any entry of it.
     pub(super) fn enter_lineage(&mut self, io: &mut Io<'_>, lineage: Lineage) {
         info!(io.host, "going on in lineage {}, after {}", lineage.id, self.lineage().id);
-        let known = [&self.lineages.ancestry, &self.store.config.ended_lineages];
-        let [remembered, stored] = known.map(|earlier| lineage.ancestry(earlier));
-        self.lineages.ancestry = core::cmp::max_by_key(remembered, stored, Vec::len);
         self.store.log.set_lineage(lineage);
         io.outbox.lineage = lineage.id;
         (self.voted_in, self.keep) = (None, None);

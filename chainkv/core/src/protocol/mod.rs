@@ -28,6 +28,7 @@ pub use report::Role;
 pub(crate) use timeouts::TICK;
 pub use waits::Wait;
 
+use crate::chain::all_nodes;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
@@ -548,7 +549,7 @@ impl Protocol {
 
     fn heartbeat(&mut self, io: &mut Io<'_>) {
         let status = self.status(io.host.now());
-        self.announce(io, status);
+        io.send_to_peers(all_nodes(), &Message::Heartbeat(status));
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {

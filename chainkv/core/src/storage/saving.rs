@@ -155,7 +155,7 @@ impl Store {
             trimmed.extend(self.log.trim(unwanted, retain + settings.log_pin_bytes));
             trimmed.extend(self.log.trim(saved, retain + room));
         }
-        remove_trimmed(host, trimmed);
+        remove_trimmed(host, trimmed, self.free_space.bytes);
     }
 
     pub(crate) fn merged(
@@ -179,10 +179,10 @@ impl Store {
     }
 }
 
-pub(super) fn remove_trimmed(host: &mut dyn Host, trimmed: Vec<Segment>) {
+pub(super) fn remove_trimmed(host: &mut dyn Host, trimmed: Vec<Segment>, free_bytes: Option<u64>) {
     if !trimmed.is_empty() {
         sometimes!(host, "log.trimmed");
-        emit!(host, CheckEvent::LogTrimmed);
+        emit!(host, CheckEvent::LogTrimmed { free_bytes });
         job::spawn_io(host, move |host| {
             let disk = host.disk();
             JobOutput::FilesRemoved(trimmed.into_iter().try_for_each(|it| it.remove(&*disk)))

@@ -31,7 +31,7 @@ impl Store {
         if !trimmed.is_empty() {
             warning!(host, "removing checkpointed log, because of {error}");
         }
-        remove_trimmed(host, trimmed);
+        remove_trimmed(host, trimmed, self.free_space.bytes);
         Ok(None)
     }
 

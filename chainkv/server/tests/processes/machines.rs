@@ -103,9 +103,9 @@ fn a_write_that_only_a_blank_disk_has_copied_can_be_kept() {
     assert_eq!(read(port, "GET key"), "early");
 }
 
-/// A lineage names only eight ancestors.
+/// A lineage names only eight ancestors, so a person may have to empty the disk.
 #[test]
-fn a_disk_that_missed_ten_recoveries_rejoins() {
+fn a_machine_that_missed_ten_recoveries_notes_the_same_ones_as_the_others() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     drop(founded(&folder, port));
     let mut running = None;
@@ -116,10 +116,17 @@ fn a_disk_that_missed_ten_recoveries_rejoins() {
     }
     assert_eq!(read(port, "SET key late"), "OK");
     let mut returning = Process(serve(folder.path(), "orders", 4, port).spawn().unwrap());
-    eventually("it exits to set its data aside", || returning.0.try_wait().unwrap().is_some());
+    let is_split = || field(port, "wait") == "split";
+    eventually("it is heard", || is_split() || returning.0.try_wait().unwrap().is_some());
+    if returning.0.try_wait().unwrap().is_none() {
+        drop(returning);
+        fs::remove_dir_all(folder.path().join("data/4")).unwrap();
+    }
     let _restarted = start(&folder, port, [4]);
     await_all_five(port);
     assert_eq!(read(port + 4, "GET key"), "late");
+    let noted = |node| fs::read_to_string(folder.path().join(format!("{node}.toml.recovered")));
+    assert_eq!(noted(4).unwrap(), noted(0).unwrap());
 }
 
 /// The three that hang could form a chain of their own when they resume.

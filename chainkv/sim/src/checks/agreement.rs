@@ -2,16 +2,17 @@
 //! and with the same replies; and that at the end, recovering each disk gives the same keys and
 //! values. Only the tail's answers reach clients, so nothing else would notice the others' state.
 //!
-//! Once an operator has accepted a loss, each lineage has a history of its own.
+//! Once an operator has accepted a loss, each lineage has a history of its own, which begins with what it inherited.
 //!
 //! It does not check entries that are not committed, and disks that have fallen behind.
 
 use super::Chains;
+use super::lineages::Lineages;
 use super::rising_map::RisingMap;
 use crate::describe;
 use crate::record::EventTime;
 use bytes::Bytes;
-use chainkv_core::{LineageId, Recovered, RequestId};
+use chainkv_core::{LineageId, Position, Recovered, RequestId};
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId, Span};
 use rustc_hash::FxHashMap;
@@ -42,6 +43,7 @@ struct History {
 struct Execution {
     node: NodeId,
     request: RequestId,
+    entry: (LineageId, Position),
     reply_hash: u64,
     moment: EventTime,
 }
@@ -67,17 +69,32 @@ impl Agreement {
     pub fn applied(
         &mut self,
         world: &dyn Inspector,
+        lineages: &Lineages,
         node: NodeId,
         request: RequestId,
-        (lineage, index): (LineageId, u64),
+        entry @ (lineage, position): (LineageId, Position),
         reply_hash: u64,
     ) -> Result<(), Violation> {
         let (key, moment) = (self.may_branch.then_some(lineage), EventTime::of(world));
-        let execution = Execution { node, request, reply_hash, moment };
-        if self.histories.entry(key).or_default().add(index, execution)? {
+        if key.is_some() && !self.histories.contains_key(&key) {
+            self.histories.insert(key, self.inherited_by(lineage, lineages)?);
+        }
+        let execution = Execution { node, request, entry, reply_hash, moment };
+        if self.histories.entry(key).or_default().add(position.index, execution)? {
             self.latest = (key, moment.at);
         }
         Ok(())
+    }
+
+    fn inherited_by(&self, lineage: LineageId, lineages: &Lineages) -> Result<History, Violation> {
+        let mut history = History::default();
+        for execution in self.histories.values().flat_map(|it| it.by_index.values()) {
+            let (origin, position) = execution.entry;
+            if lineages.has(lineage, origin, position) {
+                history.add(position.index, *execution)?;
+            }
+        }
+        Ok(history)
     }
 }
 
@@ -103,10 +120,13 @@ impl History {
         };
         let first = *self.by_index.get(earlier_index).expect("it was executed");
         let both = [(earlier_index, first), (index, again)];
-        let line = |(index, Execution { node, request, reply_hash, moment }): (u64, Execution)| {
-            let (request, at) = (describe::request(request), moment.at);
-            format!("{node} executed {request} as #{index} at {at}, with replies {reply_hash:016x}")
-        };
+        let line =
+            |(index, Execution { node, request, reply_hash, moment, .. }): (u64, Execution)| {
+                let (request, at) = (describe::request(request), moment.at);
+                format!(
+                    "{node} executed {request} as #{index} at {at}, with replies {reply_hash:016x}"
+                )
+            };
         let summary = format!("{node}'s execution of #{index} contradicts {}'s", both[0].1.node);
         let mut nodes = vec![both[0].1.node, node];
         nodes.dedup();
@@ -170,5 +190,28 @@ fn differ(index: u64, a: &(NodeId, Contents), b: &(NodeId, Contents)) -> Violati
         evidence: keys.iter().take(4).map(line).collect(),
         nodes: vec![a.0, b.0],
         ..Violation::new(PROPERTY.0, "recovered states differ", summary)
+    }
+}
+
+#[test]
+fn a_request_may_be_executed_again_only_if_the_recovery_dropped_it() {
+    let (parent, child) = (LineageId(2), LineageId(3));
+    let at = |index| Position { index, ..Position::default() };
+    let execution = |lineage, index| Execution {
+        node: NodeId(0),
+        request: RequestId { node: NodeId(0), session: 1, lane: 0, sequence: 1 },
+        entry: (lineage, at(index)),
+        reply_hash: 0,
+        moment: EventTime { at: Span::ZERO, event: 0 },
+    };
+    for (kept, is_allowed) in [(at(4), true), (at(5), false)] {
+        let (mut agreement, mut lineages) = (Agreement::default(), Lineages::default());
+        let (epoch, at, may_lose, has_rival) = Default::default();
+        lineages
+            .forks
+            .insert(child, super::lineages::Fork { parent, kept, epoch, at, may_lose, has_rival });
+        agreement.histories.entry(None).or_default().add(5, execution(parent, 5)).unwrap();
+        let mut history = agreement.inherited_by(child, &lineages).unwrap();
+        assert_eq!(history.add(7, execution(child, 7)).is_ok(), is_allowed);
     }
 }

@@ -84,7 +84,7 @@ impl Availability {
         }
     }
 
-    /// A proposer has asked this quorum to confirm.
+    /// A proposer has asked this quorum to confirm a chain of its own lineage. A recovery displaces no voter.
     pub fn quorum_named(&mut self, chains: &Chains, epoch: Epoch, quorum: &[Member]) {
         for rival in quorum.iter().filter(|&&it| chains.machine_of(it) != it.node) {
             let latest = &mut self.rivals[rival.node.index()];

@@ -9,7 +9,7 @@ use super::excuses::has_fired;
 use crate::model::{Command, Condition};
 use chainkv_core::{Entry, NODES, Recovered, Settings, segment_number};
 use reprise::plan::{Action, Violation};
-use reprise::{NodeId, Span};
+use reprise::{FiredFault, NodeId, Span};
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
@@ -36,8 +36,10 @@ pub struct Files {
 struct Process {
     /// Its last checkpoint, unless it has installed a snapshot since.
     checkpoint: Option<u64>,
-    /// The last index that it had synced when it last removed files, unless that was for lack of room.
+    /// The last index that it had synced when it last removed files.
     trimmed_at: Option<u64>,
+    /// The free space that it then went by, if a fault may have left it little.
+    room: Option<u64>,
     /// Its newest file at its first checkpoint.
     first_newest: Option<u64>,
 }
@@ -52,9 +54,11 @@ impl Files {
         self.processes[node.index()] = Process::default();
     }
 
-    pub fn trimmed(&mut self, view: &View<'_>, node: NodeId) {
-        self.processes[node.index()].trimmed_at =
-            (!may_see_little_room(view, node)).then(|| view.logs.last_index(node));
+    pub fn trimmed(&mut self, view: &View<'_>, node: NodeId, free_bytes: Option<u64>) {
+        let process = &mut self.processes[node.index()];
+        process.trimmed_at = Some(view.logs.last_index(node));
+        let is_credible = may_see_little_room(view.world.fired_faults(), node, view.world.now());
+        process.room = free_bytes.filter(|_| is_credible);
     }
 
     /// What the head has synced and the tail has not is certainly uncommitted. Every intact
@@ -153,11 +157,12 @@ impl Files {
 
     /// A batch that was being synced counted towards what was kept, so the log must have grown.
     fn check_retained(&self, view: &View<'_>, node: NodeId) -> Result<(), Violation> {
-        let trimmed_at = self.processes[node.index()].trimmed_at;
+        let Process { trimmed_at, room, .. } = self.processes[node.index()];
         let kept: u64 = view.logs.files(node).map(|file| file.end).sum();
         let limit = self.settings.log_retain_bytes;
         if trimmed_at.is_none_or(|then| then >= view.logs.last_index(node))
             || kept >= limit
+            || room.is_some_and(|room| kept >= room / 2)
             || has_fired(view.world, "log.retain_nothing", Span::ZERO)
         {
             return Ok(());
@@ -185,13 +190,26 @@ impl Files {
     }
 }
 
-/// The log is promised to take at most half of the free space. Any other fault may delay the node's
-/// next look at that.
-fn may_see_little_room(view: &View<'_>, node: NodeId) -> bool {
-    let faults = view.world.fired_faults();
-    let own = || faults.iter().filter(|it| it.nodes.contains(&node));
-    own().any(|it| matches!(it.action, Action::DiskFull | Action::DiskNearlyFull { .. }))
-        && own().any(|it| view.world.now().saturating_sub(it.until) < ROOM_IS_SEEN_WITHIN)
+/// Whether a fault has filled the node's disk since it last had the chance to look at its free space.
+fn may_see_little_room(mut faults: Vec<FiredFault<'_>>, node: NodeId, now: Span) -> bool {
+    use Action::*;
+    faults.retain(|it| it.nodes.contains(&node));
+    faults.sort_by_key(|it| it.from);
+    let mut seen_by = Span::ZERO;
+    for fault in faults {
+        let counts = match fault.action {
+            DiskFull | DiskNearlyFull { .. } => true,
+            Pause | Suspend | Freeze | CpuSlow { .. } | JobStall => fault.from < seen_by,
+            DiskStall | DiskSlow { .. } | ThrottleDisk { .. } | ReadSlow { .. } => {
+                fault.from < seen_by
+            }
+            _ => false,
+        };
+        if counts {
+            seen_by = seen_by.max(fault.until.min(now) + ROOM_IS_SEEN_WITHIN);
+        }
+    }
+    now < seen_by
 }
 
 fn check_open_files(view: &View<'_>, node: NodeId) -> Result<(), Violation> {
@@ -218,4 +236,25 @@ fn keys_set(view: &View<'_>, node: NodeId, indices: RangeInclusive<u64>) -> u64 
 
 fn violation(node: NodeId, symptom: &str, summary: String) -> Violation {
     Violation { nodes: vec![node], ..Violation::new(PROPERTY.0, symptom, summary) }
+}
+
+#[test]
+fn only_a_delay_that_follows_on_a_full_disk_prolongs_its_excuse() {
+    let fault = |action, from, until| {
+        let [from, until] = [from, until].map(Span::secs);
+        FiredFault {
+            action,
+            nodes: &[NodeId(0)],
+            far_side: Vec::new(),
+            from,
+            until,
+            last_effect: None,
+        }
+    };
+    let cases =
+        [(&Action::JobStall, 3, true), (&Action::JobStall, 9, false), (&Action::Swizzle, 3, false)];
+    for (action, from, is_excused) in cases {
+        let faults = vec![fault(action, from, 20), fault(&Action::DiskFull, 1, 2)];
+        assert_eq!(may_see_little_room(faults, NodeId(0), Span::secs(21)), is_excused);
+    }
 }

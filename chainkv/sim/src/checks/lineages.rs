@@ -45,6 +45,12 @@ impl Lineages {
             .take(self.forks.len())
     }
 
+    /// The position up to which `lineage` has the history of `ancestor`, if it descends from it.
+    pub fn kept_of(&self, lineage: LineageId, ancestor: LineageId) -> Option<Position> {
+        let last = self.ancestry(lineage).position(|(_, fork)| fork.parent == ancestor)?;
+        self.ancestry(lineage).take(last + 1).map(|(_, fork)| fork.kept).min()
+    }
+
     /// The recoveries that lead to `lineage`, and not to `other`.
     fn forks_apart(&self, lineage: LineageId, other: LineageId) -> impl Iterator<Item = &Fork> {
         let is_own = move |id| self.ancestry(other).all(|(shared, _)| shared != id);

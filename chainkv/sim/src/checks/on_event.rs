@@ -3,7 +3,7 @@
 use super::durability::{Context, Occasion};
 use super::{Checks, View, churn, membership, view};
 use crate::record::Record;
-use chainkv_core::CheckEvent;
+use chainkv_core::{CheckEvent, Position};
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId};
 
@@ -78,9 +78,9 @@ impl Checks {
             CheckEvent::LogReplaced { last, kept } => {
                 self.durability.log_replaced(context, node, last, kept)
             }
-            CheckEvent::LogTrimmed => {
+            CheckEvent::LogTrimmed { free_bytes } => {
                 self.log_size.trimmed(node);
-                self.files.trimmed(view!(self, world, record), node);
+                self.files.trimmed(view!(self, world, record), node, free_bytes);
                 Ok(())
             }
             CheckEvent::SnapshotSaved { lender, bytes } => {
@@ -110,8 +110,9 @@ impl Checks {
     ) -> Result<(), Violation> {
         let losses = &self.chains.losses;
         match *event {
-            CheckEvent::Applied { request, index, reply_hash, lineage, .. } => {
-                self.agreement.applied(world, node, request, (lineage, index), reply_hash)
+            CheckEvent::Applied { request, index, reply_hash, epoch, lineage, .. } => {
+                let entry = (lineage, Position { epoch, index });
+                self.agreement.applied(world, &losses.lineages, node, request, entry, reply_hash)
             }
             CheckEvent::ReadArrived(read) => {
                 self.leases.read_arrived(world, node, read);

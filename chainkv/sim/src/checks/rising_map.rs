@@ -14,6 +14,10 @@ impl<V> RisingMap<V> {
         self.find(key).ok().map(|place| &self.0[place].1)
     }
 
+    pub fn values(&self) -> impl Iterator<Item = &V> {
+        self.0.iter().map(|(_, value)| value)
+    }
+
     /// Adds a key, unless it is there already, in which case its value is given instead.
     pub fn add(&mut self, key: u64, value: V) -> Option<&V> {
         match self.find(key) {

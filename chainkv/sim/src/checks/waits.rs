@@ -5,7 +5,8 @@
 //! cases, so a store that waits in any other misses its deadline.
 
 use super::Chains;
-use chainkv_core::{NODES, Status, Wait};
+use super::lineages::Lineages;
+use chainkv_core::{Lineage, NODES, Status, Wait};
 use reprise::NodeId;
 
 /// Each running process's latest heartbeat since faults stopped, for what its disk holds.
@@ -34,6 +35,14 @@ impl Waits {
             && chains.was_named_elsewhere(node, (took_over.unwrap_or_default(), disk.place))
     }
 
+    fn has_three_voters(&self, chains: &Chains) -> bool {
+        let votes = |&(node, it): &(NodeId, &Status)| {
+            it.voted_in.is_some_and(|epoch| !chains.was_named_elsewhere(node, (epoch, it.place)))
+        };
+        let lineages = || self.nodes().filter(votes).map(|(_, it)| it.lineage.id);
+        lineages().any(|one| lineages().filter(|&it| it == one).count() > NODES / 2)
+    }
+
     pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
         let disks: Vec<_> = self.0.iter().flatten().collect();
         // A `recover --keep` or a restore that did not finish must be run again.
@@ -46,8 +55,9 @@ impl Waits {
         };
         let lacks_disks = self.nodes().filter(is_uncounted).count() > NODES / 2;
         match wait {
+            Wait::ReplacedProcess | Wait::BlankDisks if self.has_three_voters(chains) => false,
             Wait::ReplacedProcess => self.nodes().any(|(node, it)| {
-                is_replaced(node, it, chains) || self.is_untried_spare(node, it, chains)
+                has_rival(node, it, chains) || self.is_untried_spare(node, it, chains)
             }),
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
@@ -57,7 +67,7 @@ impl Waits {
                 let is_among_copies = used.next().is_some_and(|first| used.all(|it| it == first));
                 is_marked
                     || (lacks_disks && is_among_copies)
-                    || (chains.may_be_split() && is_undecidable(&disks))
+                    || (chains.may_be_split() && is_undecidable(&disks, &chains.losses.lineages))
             }
             // Every node runs and has room, and one disk is intact.
             Wait::AbsentNodes | Wait::FullDisk | Wait::OnlyCopies => false,
@@ -70,12 +80,22 @@ fn is_replaced(node: NodeId, disk: &Status, chains: &Chains) -> bool {
     disk.joined.last().is_some_and(|it| chains.was_named_elsewhere(node, it))
 }
 
-fn is_undecidable(disks: &[&Status]) -> bool {
+/// A disk that has moved is not its own replacement.
+fn has_rival(node: NodeId, disk: &Status, chains: &Chains) -> bool {
+    let is_elsewhere = |(epoch, _)| chains.was_named_elsewhere(node, (epoch, disk.place));
+    is_replaced(node, disk, chains) && disk.joined.last().is_some_and(is_elsewhere)
+}
+
+fn is_undecidable(disks: &[&Status], tree: &Lineages) -> bool {
+    let kept_of = |lineage: &Lineage, ancestor: &Lineage| {
+        lineage.kept_of(ancestor).or_else(|| tree.kept_of(lineage.id, ancestor.id))
+    };
     let used = || disks.iter().filter(|it| !it.blank);
-    let is_latest = |disk: &&&Status| used().all(|it| it.lineage.kept_of(&disk.lineage).is_none());
+    let is_latest =
+        |disk: &&&Status| used().all(|it| kept_of(&it.lineage, &disk.lineage).is_none());
     let Some(latest) = used().find(is_latest).map(|it| it.lineage) else { return false };
     let was_dropped =
-        |it: &&Status| latest.kept_of(&it.lineage).is_some_and(|kept| it.last_position > kept);
+        |it: &&Status| kept_of(&latest, &it.lineage).is_some_and(|kept| it.last_position > kept);
     let has_served = |it: &&&Status| {
         it.lineage.id == latest.id && it.last_position.index > latest.fork.index + 1
     };
@@ -85,6 +105,6 @@ fn is_undecidable(disks: &[&Status]) -> bool {
     let are_unrelated = used().filter(is_latest).any(|it| it.lineage.id != latest.id);
     let are_both_sides = disks.iter().any(was_dropped) && (recovered < 2 || dropped > 2);
     let is_stray_copy =
-        |it: &&Status| it.blank && it.has_data && it.lineage.kept_of(&latest).is_some();
+        |it: &&Status| it.blank && it.has_data && kept_of(&it.lineage, &latest).is_some();
     are_unrelated || are_both_sides || disks.iter().any(is_stray_copy)
 }

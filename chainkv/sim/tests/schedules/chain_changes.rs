@@ -79,9 +79,21 @@ fn a_new_chain_does_not_wait_for_a_node_that_lacks_a_few_long_entries() {
 
 #[test]
 fn a_node_that_crashes_whenever_it_joins_stops_writes_for_under_a_third_of_the_time() {
+    a_node_crashes_whenever_it_joins(0);
+}
+
+/// Its vote matters more than the writes that it stops.
+#[test]
+#[should_panic(expected = "were prompt")]
+fn known_issue_it_stops_no_more_writes_while_another_node_is_down() {
+    a_node_crashes_whenever_it_joins(1);
+}
+
+fn a_node_crashes_whenever_it_joins(dead: usize) {
     for seed in 0..8 {
         let mut lab = Lab::founded(seed);
-        let [head, .., tail] = lab.order_of_chain();
+        let [head, middle @ .., tail] = lab.order_of_chain();
+        middle[..dead].iter().for_each(|&it| lab.kill(&[it]));
         let mut served = 0;
         for _ in 0..400 {
             let (write, end) = (lab.send(head, "SET key value"), lab.now() + Span::millis(100));
@@ -95,4 +107,32 @@ fn a_node_that_crashes_whenever_it_joins_stops_writes_for_under_a_third_of_the_t
         assert!(served > 400 * 2 / 3, "with seed {seed}, {served} writes of 400 were prompt");
         lab.await_chain(&ALL);
     }
+}
+
+/// Node 3 crashes four times as it joins, and is then well for four seconds.
+fn nodes_die_around_repeated_crashes(before: &[usize], after: &[usize]) {
+    for seed in 0..8 {
+        let mut lab = Lab::founded(seed);
+        lab.kill(before);
+        lab.set(0, "key", "early");
+        for _ in 0..4 {
+            lab.until(|lab| lab.field(3, "voter") == "1");
+            lab.wait(Span::millis(300));
+            lab.start(&[3]);
+        }
+        lab.wait(Span::secs(4));
+        lab.kill(after);
+        assert!(lab.persist(0, "SET key late").is_some(), "with seed {seed}, no quorum is left");
+    }
+}
+
+#[test]
+fn a_chain_of_three_takes_back_a_node_that_has_kept_crashing() {
+    nodes_die_around_repeated_crashes(&[4], &[2]);
+}
+
+#[test]
+#[should_panic(expected = "no quorum is left")]
+fn known_issue_two_nodes_may_die_at_once_during_a_third_ones_probation() {
+    nodes_die_around_repeated_crashes(&[], &[2, 4]);
 }

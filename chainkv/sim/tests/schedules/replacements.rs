@@ -82,6 +82,44 @@ fn a_replaced_machine_that_boots_again_does_not_make_up_all_five() {
     the_old_machine_returns_beside_two_old_disks(|lab| lab.start(&[2, 3, OLD]));
 }
 
+#[test]
+fn a_replaced_process_does_not_make_up_all_five_with_nodes_that_have_restarted() {
+    the_old_machine_returns_beside_two_old_disks(|lab| {
+        lab.start(&[2, 3]);
+        lab.resume(&[OLD]);
+    });
+}
+
+/// Only node 3 knows of the recovery, and it never heard the START.
+#[test]
+fn a_process_that_a_recovery_replaced_does_not_make_up_all_five() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let image = lab.disk(0);
+    lab.pause(&[OLD]);
+    lab.kill(&[0, 1, 2, 3]);
+    lab.add_machine(4);
+    lab.split(&[&[0, 1, 3, NEW]]);
+    lab.start(&[0, 1, 3, NEW]);
+    lab.wait(Span::secs(3));
+    lab.lose(|_, to, kind| to == 3 && !["seal", "confirm"].contains(&kind));
+    assert_eq!(lab.ask(0, &lab.order(&[0, 1, 3, NEW])), "+OK");
+    lab.until(|lab| lab.field(3, "chain") != "none");
+    lab.wait(Span::millis(100));
+    lab.split(&[&[0, 1, NEW]]);
+    lab.await_chain(&[0, 1, NEW]);
+    lab.set(0, "key", "acknowledged");
+
+    lab.kill(&[0, 1, NEW]);
+    lab.put_disk(0, &image);
+    lab.wipe(&[1]);
+    lab.lose(|_, _, _| false);
+    lab.split(&[&ALL]);
+    lab.start(&[0, 1, 2]);
+    lab.resume(&[OLD]);
+    assert_eq!(lab.persist(3, "GET key"), None);
+}
+
 fn the_old_machine_returns_beside_two_old_disks(bring_back: fn(&mut Lab)) {
     let mut lab = with_node_4_replaced();
     let disks = [0, 1].map(|machine| lab.disk(machine));

@@ -255,12 +255,14 @@ fn a_replaced_process_that_is_needed_is_named_and_an_order_ends_the_wait() {
 }
 
 /// A lineage names eight ancestors.
-fn a_disk_misses_ten_recoveries(restarting: &[usize]) {
+#[test]
+#[should_panic(expected = "says split")]
+fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     lab.kill(&[4]);
     for _ in 0..10 {
-        lab.start(restarting);
+        lab.start(&ALL[..4]);
         lab.recover(&ALL[..4]);
     }
     lab.set(0, "key", "late");
@@ -268,18 +270,6 @@ fn a_disk_misses_ten_recoveries(restarting: &[usize]) {
     assert_waits(&mut lab, &ALL, "none");
     lab.await_chain(&ALL);
     assert_eq!([lab.get(4, "key"), read_superseded(&lab, 4)], ["late", "early"]);
-}
-
-#[test]
-fn a_disk_that_missed_ten_recoveries_rejoins() {
-    a_disk_misses_ten_recoveries(&[1, 2, 3]);
-}
-
-/// A simulated machine keeps nothing outside its data directory.
-#[test]
-#[should_panic(expected = "says split")]
-fn known_issue_it_rejoins_though_no_machine_has_kept_a_list_of_those_recoveries() {
-    a_disk_misses_ten_recoveries(&ALL[..4]);
 }
 
 #[test]

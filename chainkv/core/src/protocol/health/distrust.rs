@@ -2,6 +2,7 @@
 //! wrong with itself, and would otherwise be taken back at once, only to fail again. So would
 //! one that crashes whenever it serves.
 
+use crate::chain::MAJORITY;
 use crate::protocol::timeouts::{CRASH_PROBATION_MAX, PROBATION, PROBATION_MAX, RELAPSE};
 use crate::{BootId, Chain, Member, NODES, Status};
 use reprise_host::{Instant, Span};
@@ -21,6 +22,7 @@ struct Probation {
     of: Member,
     length: Span,
     until: Instant,
+    is_for_crashes: bool,
 }
 
 impl Distrust {
@@ -32,11 +34,14 @@ impl Distrust {
             Some(last) if now < last.until + RELAPSE => (last.length * 2).min(PROBATION_MAX),
             _ => PROBATION,
         };
-        *known = Some(Probation { of: peer, length, until: now + length });
+        *known = Some(Probation { of: peer, length, until: now + length, is_for_crashes: false });
     }
 
-    pub(in crate::protocol) fn contains(&self, peer: Member, now: Instant) -> bool {
-        self.probations[peer.node.index()].is_some_and(|it| it.of == peer && now < it.until)
+    /// Whether to keep `peer` out of a chain that has so many `members` without it. One that crashed has
+    /// no vote until it joins, so after the shortest chain's next failure no quorum could admit it.
+    pub(in crate::protocol) fn excludes(&self, peer: Member, members: usize, now: Instant) -> bool {
+        let probation = self.probations[peer.node.index()].filter(|it| it.of == peer);
+        probation.is_some_and(|it| now < it.until && (!it.is_for_crashes || members > MAJORITY))
     }
 
     pub(super) fn joined(&mut self, chain: &Chain, now: Instant) {
@@ -64,7 +69,11 @@ impl Distrust {
             _ => Span::ZERO,
         };
         *crash = Some((now, length));
-        self.probations[new.node.index()] =
-            (length > Span::ZERO).then_some(Probation { of: new, length, until: now + length });
+        self.probations[new.node.index()] = (length > Span::ZERO).then_some(Probation {
+            of: new,
+            length,
+            until: now + length,
+            is_for_crashes: true,
+        });
     }
 }

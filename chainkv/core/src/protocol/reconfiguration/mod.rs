@@ -317,13 +317,14 @@ impl Protocol {
         if !head.has_started_by(self.store.committed()) || self.health.member_for(now) < SETTLING {
             return None;
         }
+        let length = head.chain.members.len();
         let is_member = |node| head.chain.nodes().any(|member| member == node);
         let members = || self.health.peers.heard(now).filter(|&(node, _)| is_member(node));
         self.health
             .peers
             .reachable(now)
             .filter(|&(node, status)| !is_member(node) && status.caught_up && !status.congested)
-            .filter(|&(node, status)| !self.is_on_probation(&(node, *status), now))
+            .filter(|&(node, status)| !self.is_on_probation(&(node, *status), length, now))
             .find(|&non_member| members().all(|member| are_linked(member, non_member)))
             .map(|(node, _)| node)
     }

@@ -7,7 +7,7 @@
 use super::Reason;
 use super::proposer::Phase;
 use super::quorum::is_quorum;
-use super::selection::{Report, is_ready, member};
+use super::selection::{Report, is_in, is_ready, member};
 use crate::chain::MAJORITY;
 use crate::io::{Io, warning};
 use crate::protocol::Protocol;
@@ -87,15 +87,24 @@ impl Protocol {
             && nodes.iter().filter(|it| is_ready(it, best, &self.store)).count() >= MAJORITY
     }
 
-    pub(super) fn is_on_probation(&self, report @ (_, status): &Report, now: Instant) -> bool {
-        status.slow.is_some() || self.health.distrust.contains(member(report), now)
+    pub(super) fn is_on_probation(
+        &self,
+        report @ (_, status): &Report,
+        members: usize,
+        now: Instant,
+    ) -> bool {
+        status.slow.is_some() || self.health.distrust.excludes(member(report), members, now)
     }
 
     /// Even outside the chain, a node of the quorum is waited for: to confirm, and to send its log.
     pub(super) fn leave_out_probationers(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(proposal) = &self.reconfiguration.proposal else { return };
         let mut rest = proposal.reports.clone();
-        rest.retain(|it| it.0 == io.me || !self.is_on_probation(it, now));
+        let stays = |it: &&Report| {
+            is_in(self.store.last_chain(), it) && !self.is_on_probation(it, MAJORITY, now)
+        };
+        let members = rest.iter().filter(stays).count();
+        rest.retain(|it| it.0 == io.me || !self.is_on_probation(it, members, now));
         if rest.len() < proposal.reports.len() && self.are_enough(&rest) {
             sometimes!(io.host, "proposal.leaves_out_node_on_probation");
             self.reconfiguration.proposal.as_mut().expect("checked above").reports = rest;

@@ -12,24 +12,34 @@ pub(super) fn is_quorum<'a>(
     processes: &Processes,
 ) -> bool {
     let mut nodes: Vec<_> = nodes.collect();
+    let voters = nodes.iter().filter(|&&node| has_vote(node, processes)).count();
     let absent = stand_ins(&nodes, processes);
     nodes.retain(|&(node, _)| !absent.contains(node));
-    let voters = nodes.iter().filter(|(_, node)| node.voted_in.is_some()).count();
     let present = nodes.iter().filter(|(_, node)| !node.lacks_recovery).count();
     let used = counted_among_five(&nodes, processes).iter().count();
     // With three blank or restored disks, a whole newer chain could have lived on them.
     voters >= MAJORITY || (present == NODES && used >= MAJORITY)
 }
 
+/// Places do not matter here. A recovery may have named another, but that made no voter in this lineage.
+fn has_vote((node, status): (NodeId, &Status), processes: &Processes) -> bool {
+    let process = Member { node, boot: status.boot };
+    status.voted_in.is_some_and(|epoch| !processes.is_replaced(process, epoch))
+}
+
 /// The nodes for which chains may have counted on another process or machine than the one that is here.
-/// That one may be the only intact replica, so the node is as good as absent.
+/// That one may be the only intact replica, so the node does not make up all five.
 pub(in crate::protocol) fn stand_ins(
     nodes: &[(NodeId, &Status)],
     processes: &Processes,
 ) -> NodeSet {
     let started = nodes.iter().map(|(_, it)| it.last_position.epoch).max().unwrap_or_default();
     let stands_in = |&&(node, status): &&(NodeId, &Status)| match status.voted_in {
-        Some(epoch) => processes.is_replaced(Member { node, boot: status.boot }, epoch),
+        // Nodes that have restarted, or confirmed a recovery, know a replacement only by its place.
+        Some(epoch) => {
+            !has_vote((node, status), processes)
+                || processes.places.has_other_after(node, epoch, status.place)
+        }
         None => lacks_machine((node, status), processes, started),
     };
     nodes.iter().filter(stands_in).map(|&(node, _)| node).collect()

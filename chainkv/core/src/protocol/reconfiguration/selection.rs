@@ -31,7 +31,7 @@ pub(super) fn is_ready(report @ (_, status): &Report, log: Position, store: &Sto
     (is_near || was_member) && status.slow.is_none() && !status.cannot_copy()
 }
 
-fn is_in(chain: Option<&Chain>, report: &Report) -> bool {
+pub(super) fn is_in(chain: Option<&Chain>, report: &Report) -> bool {
     chain.is_some_and(|it| it.members.contains(&member(report)))
 }
 
