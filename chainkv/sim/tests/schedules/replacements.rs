@@ -96,9 +96,9 @@ fn a_process_that_a_recovery_replaced_does_not_make_up_all_five() {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     let image = lab.disk(0);
-    lab.pause(&[OLD]);
-    lab.kill(&[0, 1, 2, 3]);
-    lab.add_machine(4);
+    lab.pause(&[2]);
+    lab.kill(&[0, 1, 3, 4]);
+    lab.add_machine(2);
     lab.split(&[&[0, 1, 3, NEW]]);
     lab.start(&[0, 1, 3, NEW]);
     lab.wait(Span::secs(3));
@@ -115,8 +115,8 @@ fn a_process_that_a_recovery_replaced_does_not_make_up_all_five() {
     lab.wipe(&[1]);
     lab.lose(|_, _, _| false);
     lab.split(&[&ALL]);
-    lab.start(&[0, 1, 2]);
-    lab.resume(&[OLD]);
+    lab.start(&[0, 1, 4]);
+    lab.resume(&[2]);
     assert_eq!(lab.persist(3, "GET key"), None);
 }
 
