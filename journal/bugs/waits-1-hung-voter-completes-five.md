@@ -16,4 +16,4 @@ The rule only refuses quorums. Three of the other four nodes synced the replacem
 | The replacement runs in the same place | The directory's lock shows that the old process has ended. Exact clones are outside the model. |
 | The old place is named again, for a chain that never starts | The table keeps two places, and the voter's last START is unchanged. It waits. |
 | The proposer does not know the place | It merges every report's table before it counts. |
-| Every disk that knew the place is rolled back or emptied | No node present can know. This is the known issue of a replacement that is forgotten, and is unchanged. |
+| Every disk that knew the place is rolled back or emptied | With three emptied, five wait. Otherwise no node present can know of it, so they serve, as they would if the old machine had rebooted. |

@@ -18,7 +18,7 @@ pub struct Catalog {
     pub operations: Vec<String>,
     /// Each property's name, with what it promises in one sentence.
     pub properties: Vec<(String, String)>,
-    /// The names of its assertions, such as `always!`, and the terms of its properties, each as
+    /// The names of its assertions, such as `always!`, and the terms of those and of its properties, each as
     /// `property: term`. They have no bearing on any plan.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub assertions: Vec<String>,
@@ -110,7 +110,8 @@ pub struct DeclaredBug {
     #[serde(default)]
     pub other_symptoms: Vec<String>,
     /// The probes that mark its cause. A failure that misses any of them is another bug's. A violation
-    /// needs at least one, which its plan reaches only with its faults, except in executables.
+    /// needs at least one, which its plan reaches only with its faults, except in executables, whose
+    /// probes are learnt from the plan if none is named.
     #[serde(default)]
     pub probes: Vec<String>,
     /// The JSON text of a shrunk plan that shows it.

@@ -23,6 +23,9 @@ use std::time::Duration;
 /// The CPU time for learning what an inherited bug looks like. Its failures are compared in any case.
 const STUDY_MAX: Duration = Duration::from_secs(30);
 
+/// A change passes only if at most one run in so many has no verdict.
+const RUNS_PER_UNSUPPORTED_MIN: u64 = 50;
+
 /// A failure's round and seed, and its plan if a recheck has recorded that.
 type Excused = (CampaignId, Seed, Option<Plan>);
 
@@ -38,6 +41,8 @@ pub struct Judge<'a> {
     judged: BTreeMap<FindingId, Attribution>,
     /// The same for the bugs that `wanted` ignores.
     ignored: BTreeMap<FindingId, Worth>,
+    /// If the user has named no base, the CPU time for each comparison. It then reports only what it proves.
+    unasked_cpu_max: Option<Duration>,
 }
 
 impl<'a> Judge<'a> {
@@ -57,6 +62,7 @@ impl<'a> Judge<'a> {
             loan,
             judged: BTreeMap::new(),
             ignored: BTreeMap::new(),
+            unasked_cpu_max: None,
         }
     }
 
@@ -119,7 +125,51 @@ impl<'a> Judge<'a> {
         Ok(inherited)
     }
 
-    /// A run with no verdict has no origin, and the profile leaves out symptoms whatever causes them.
+    /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing.
+    pub fn attribute_unsupported_runs(&self, rounds: &[CampaignId]) -> Result<()> {
+        let (mut runs, mut unsupported) = (0, Vec::new());
+        for &round in rounds {
+            let totals = self.state.totals(round)?;
+            runs += totals.seeds_checked + totals.guided.runs;
+            for (finding, seeds) in self.findings_of(round)?.into_iter().filter(|it| it.0.counts())
+            {
+                if finding.failure.kind.is_bug() || seeds.is_empty() {
+                    return Ok(());
+                }
+                unsupported
+                    .extend(seeds.into_iter().map(|it| (round, it, finding.failure_type.clone())));
+            }
+        }
+        if unsupported.len() as u64 * RUNS_PER_UNSUPPORTED_MIN > runs {
+            return Ok(());
+        }
+        let mut runner = Runner::new(self.head);
+        for (round, seed, lack) in &unsupported {
+            let Some(plan) = self.plan_of(*round, *seed, &mut runner)? else { return Ok(()) };
+            let ask = |change: Change<'_>| Ok(change.base_lacks_verdict_too(&plan, lack)?);
+            match self.compare(*round, format!("run {seed}"), None, ask) {
+                Ok(true) => {}
+                Ok(false) => return Ok(()),
+                // The run may have had no verdict because it cannot be made at all.
+                Err(error) => {
+                    note(format_args!("note: {error:#}"));
+                    return Ok(());
+                }
+            }
+        }
+        for round in BTreeSet::from_iter(unsupported.iter().map(|it| it.0)) {
+            let mut findings = self.findings_of(round)?;
+            for (finding, _) in findings.iter_mut().filter(|it| it.0.counts()) {
+                let inherited = Attribution::without_variations(BugOrigin::Inherited);
+                finding.attribution = Some(inherited);
+                announce(finding, inherited);
+            }
+            self.state.replace_findings(round, &findings)?;
+        }
+        Ok(())
+    }
+
+    /// A run with no verdict is judged last, and the profile leaves out symptoms whatever causes them.
     fn is_compared(&self, failure_type: &FailureType) -> bool {
         failure_type.kind.is_bug() && !self.wanted.profile_ignores(failure_type)
     }
@@ -177,6 +227,22 @@ impl<'a> Judge<'a> {
         Ok(())
     }
 
+    /// The same for a hunt with no base of the user's. This base has shown the `old` ones of the ignored
+    /// findings with a symptom. The others are newer, and are accepted.
+    pub fn look_for_later_twin(
+        mut self,
+        hunt: CampaignId,
+        (failure_type, old): (&FailureType, Vec<FindingId>),
+        cpu_max: Duration,
+    ) -> Result<()> {
+        for IgnoredFinding { id, .. } in &self.wanted.ignore {
+            let worth = if old.contains(id) { Worth::BeyondBase } else { Worth::Accepted };
+            self.ignored.insert(id.clone(), worth);
+        }
+        self.unasked_cpu_max = Some(cpu_max);
+        self.look_for_new_bug(&[hunt], failure_type.clone(), old)
+    }
+
     /// The same for one symptom, whose failures were put down to the `old` findings.
     fn look_for_new_bug(
         &mut self,
@@ -217,9 +283,14 @@ impl<'a> Judge<'a> {
             }
             _ => Ok(None),
         };
-        let found = self.compare(last, format!("the failures of {first}"), None, search)?;
+        let found =
+            self.compare(last, format!("the failures of {first}"), self.unasked_cpu_max, search)?;
         error.map_or(Ok(()), Err)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
+        if self.unasked_cpu_max.is_some() && attribution.origin != BugOrigin::Introduced {
+            note(format_args!("warning: {first} may hide another bug: {attribution}"));
+            return Ok(());
+        }
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
         let (round, example_seed) = places[index];
         let new = self.replayed(Finding {

@@ -44,6 +44,62 @@ fn a_few_failing_variations_are_a_finding_and_keep_the_old_one_from_being_gone()
     workdir.json(1, &format!("replay {}", first_id(&hunt)));
 }
 
+/// Three open findings, whose bugs fail different lots.
+fn with_three_findings() -> (Workdir, [&'static str; 3]) {
+    let bugs = [
+        "0..3000/1/fresh_reads/stale/An old answer.",
+        "3000..6000/1/fresh_reads/lost/No answer.",
+        "6000..10000/1/fresh_reads/wrong/A wrong answer.",
+    ];
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &bugs);
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..100 --no-shrink -j1"));
+    assert_eq!(list(&found["findings"]).len(), 3);
+    (workdir, bugs)
+}
+
+#[test]
+fn a_hunt_for_the_first_bug_leaves_out_rechecks_only_once_it_fails() {
+    let (workdir, bugs) = with_three_findings();
+    let labels = |status, name, bugs: &[&str], options| {
+        let build = workdir.plant(name, bugs);
+        let hunt =
+            workdir.json(status, &format!("hunt {build} --seeds 0..1 --no-shrink -j1 {options}"));
+        assert!(list(&hunt["findings"]).iter().all(|it| it["label"] == "known"), "{hunt:#}");
+        let mut labels =
+            Vec::from_iter(list(&hunt["rechecks"]).iter().map(|it| text(&it["label"])));
+        labels.sort_unstable();
+        labels.join(" ")
+    };
+    assert_eq!(labels(1, "edited", &bugs, "--first"), "known not_run not_run");
+    assert_eq!(labels(1, "edited", &bugs, ""), "known known known");
+    for (name, bug) in ["a", "b", "c"].into_iter().zip(bugs) {
+        assert!(labels(1, name, &[bug], "--first").starts_with("known not_"));
+    }
+    assert_eq!(labels(0, "fixed", &[], "--first"), ["not_reproduced"; 3].join(" "));
+}
+
+#[test]
+fn a_new_hang_is_not_met_again_by_every_variation_of_an_old_finding() {
+    let workdir = Workdir::new();
+    workdir.profile("panic.toml", &["die_by_panic"]);
+    workdir.profile("hang.toml", &["die_by_standstill"]);
+    workdir.json(1, "hunt --build CLEAN --profile panic.toml --seeds 0..100 --first -j1");
+    let hunt =
+        workdir.json(1, "hunt --build CLEAN --profile hang.toml --seeds 0..1 --no-shrink -j1");
+    assert_eq!(hunt["rechecks"][0]["remaining"][0]["variations"], 1);
+}
+
+#[test]
+#[should_panic(expected = "rechecks ran past the budget")]
+fn known_issue_no_limit_bounds_the_rechecks_of_open_findings() {
+    let (workdir, _) = with_three_findings();
+    let fixed = workdir.plant("fixed", &[]);
+    let hunt = workdir.json(0, &format!("hunt {fixed} --blind --budget 0.001 -j1"));
+    let runs: u64 = list(&hunt["rechecks"]).iter().map(|it| number(&it["rerun"])).sum();
+    assert!(runs < 100, "rechecks ran past the budget");
+}
+
 fn verify(workdir: &Workdir, id: &str, build: &str) -> bool {
     workdir.run(&format!("verify {id} --build ./{build} -j2 --seeds 0")).succeeded()
 }
@@ -649,4 +705,72 @@ fn a_hunt_rechecks_what_its_build_has_shown_under_another_profile() {
 
     workdir.write("other.toml", &workdir.read("lots.toml").replace("1s", "2s"));
     assert_eq!(first_id(&workdir.json(1, hunt)), id);
+}
+
+#[test]
+fn a_finding_that_is_outside_the_profile_still_has_its_failures_within_it_run() {
+    let workdir = Workdir::new();
+    let night = "duration = '1s'\nsettings.lot = { range = [3000777, 3000777], percent = 100 }";
+    workdir.write("night.toml", night);
+    let at_night = |name: &str| {
+        workdir.json(1, &format!("hunt --build ./{name} --profile night.toml --seeds 0..50 -j2"))
+    };
+    let old = workdir.plant("old", &[&ALWAYS.replace("0..", "1..")]);
+    at_night("old");
+    let found = workdir.json(1, &format!("hunt {old} --seeds 0..200 -j2"));
+    let sample = list(&found["findings"][0]["sample"]);
+    let last = (0..200).rfind(|seed| !sample.contains(&format!("{seed}").into())).unwrap();
+    let (nightly, usual) = (ALWAYS.replace("0..10000", "777..778"), only(&workdir, last));
+    for (name, bugs, status) in [("apart", &[&*nightly][..], 0), ("rest", &[&nightly, &usual], 1)] {
+        let build = workdir.plant(name, bugs);
+        at_night(name);
+        workdir.json(status, &format!("hunt {build} --seeds 0..1 -j2"));
+    }
+}
+
+#[test]
+fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
+    for (needs, status) in [("# no fault", 1), ("# after a restart", 0)] {
+        let workdir = Workdir::new();
+        let hunt = workdir.plant("old", &[needs, &only(&workdir, 0)]);
+        let hunt = format!("hunt {hunt} --no-shrink -j1");
+        let lots = workdir.read("lots.toml");
+        let crashes = "faults.crash = { percent = 100, every = '200ms', lasts = '50ms' }";
+        workdir.write("lots.toml", &format!("{lots}\n{crashes}"));
+        workdir.json(1, &format!("{hunt} --seeds 0..1"));
+
+        workdir.write("lots.toml", &format!("{lots}\nonly_faults = ['pause']"));
+        let next = workdir.json(status, &format!("{hunt} --seeds 1..2"));
+        if status == 1 {
+            let plan: Value =
+                serde_json::from_str(&workdir.read(text(&next["findings"][0]["plan"]))).unwrap();
+            assert!(!plan["faults"].to_string().contains("crash"), "{plan:#}");
+        } else {
+            let apart = &next["rechecks"][0];
+            assert!(apart["label"] == "outside_profile" && apart["rerun"] == 0, "{apart:#}");
+        }
+    }
+}
+
+/// A twin that is only rarer would give the same runs.
+#[test]
+#[should_panic(expected = "the twin is gone")]
+fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
+    let workdir = Workdir::new();
+    let hunt = |name, one_in| {
+        let bugs = [("0..5000", 1), ("5000..10000", one_in)]
+            .map(|(lots, one_in)| format!("{lots}/{one_in}/fresh_reads/stale/A reply is old."));
+        let bugs = [&*bugs[0], &bugs[1], "# declares the stale read of lot 0"];
+        format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
+    };
+    let [_, head, later] = [hunt("base", 10_000), hunt("head", 1), hunt("later", 20)];
+    workdir.json(1, &format!("{head} --base ./base"));
+    // The twin is given one of its failing plans that the old bug's rare half will fail too.
+    let rare = workdir.plant("rare", &["5000..10000/20/fresh_reads/stale/A reply is old."]);
+    let rare = workdir
+        .json(1, &format!("hunt {rare} --seeds 0..999 --first --no-shrink -j1 --state other"));
+    let plan = workdir.read(text(&rare["findings"][0]["plan"])).replace('\'', "''");
+    let edit = format!("json_set(finding, '$.plan', json('{plan}'))");
+    edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
+    assert_ne!(workdir.run(&later).status(), 1, "the twin is gone");
 }

@@ -65,7 +65,7 @@ pub(crate) use bounds::{DEPTH_MAX, is_shallow};
 pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
-pub use branch::{Commit, Comparison, FollowedBranch, Presence, Source};
+pub use branch::{Commit, Comparison, FollowedBranch, Presence, Repository, Source};
 pub(crate) use campaign::whole_name;
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,
@@ -77,7 +77,9 @@ pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
 pub use lines::{Lines, Untested};
 pub use loan::LoanTerms;
-pub(crate) use loan::{LOAN_BEAT, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order};
+pub(crate) use loan::{
+    LOAN_BEAT, LentRun, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order,
+};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;
@@ -90,8 +92,8 @@ pub(crate) use transfer::assemble;
 pub(crate) use transport::{Address, cryptography};
 pub use transport::{Error, ErrorBody};
 pub use version::Version;
-pub(crate) use work::SHRINKING_MAX;
 pub use work::{
     Assignment, CorpusPart, End, Exchange, ExchangeReply, News, Piece, Repetition, Search,
     SpotCheck, Task,
 };
+pub(crate) use work::{FAILURE_SEND_INTERVAL, HEARTBEAT_GAP, NAME_AFTER, SHRINKING_MAX};
