@@ -26,7 +26,8 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | team-8 | Fixed, except for hashes that no clone has |
 | KS-1, 2, 81 to 83, 87 | [Not reproduced](../checks-against-the-promises.md) |
 | KS-3, 10 to 13, 18, 21, 26, 35, 36, 40, 43, 44 | Fixed |
-| KS-14 to 17, 33, 49 | Fixed in part |
+| KS-15 to 17, 33, 49 | Fixed in part |
+| KS-14 | A fix could lose a write, and was undone. |
 | KS-4 | No time: hunts still miss these bugs |
 | KS-5, 56, and 8, 57 | No fix is possible: format 1 lacks the information |
 | KS-6, 54 | The same as clients-1, 2 and 6, and fixed in part |
@@ -90,3 +91,5 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | The fixes of branches | heads-1, 3 to 7, 10 | |
 | The fixes of executables | exec-1 to 4 | One SIGSEGV of beanstalkd and one lost item of RabbitMQ were not reproduced. |
 | The store's remedies | remedies-1 to 4 | One variant of remedies-2 |
+| The fixes of the store's waits | waits-1, 2 and 4 | Part of waits-3 |
+| The gate, `verify` and stories | tg-1, 3 and 6 to 8 | tg-4, and part of tg-2 and 5 |
