@@ -295,9 +295,10 @@ fn a_loan_is_found_behind_a_balancer_that_picks_a_coordinator_for_each_request()
     let url = balancer(all.iter().map(|it| it.0.url().into()).collect());
     let client = Client::new(&url, &key.0, None).unwrap().apart();
     all[0].1.open_loan(&LoanTerms { key, build, other_build: None, campaign: None }).unwrap();
-    let missed = (0..200).filter(|_| client.about_loan(&LoanRequest::Want(0)).is_err()).count();
-    // Attempts also end after a second, which a busy machine may take.
-    assert!(missed <= 4, "{missed} of 200 requests missed it");
+    // With no limit on time, the machine's load cannot explain a miss.
+    let ask = || client.about_loan_within(Duration::MAX, &LoanRequest::Want(0));
+    let missed = (0..200).filter(|_| ask().is_err()).count();
+    assert_eq!(missed, 0, "{missed} of 200 requests missed it");
 }
 
 #[test]

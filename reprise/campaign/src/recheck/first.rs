@@ -50,3 +50,12 @@ impl Shown {
         is_needless.then(|| Recheck { error: Some(LEFT_OUT.into()), ..Recheck::of(task) })
     }
 }
+
+#[test]
+fn a_verified_finding_that_is_left_out_is_not_run_and_no_news() {
+    let recheck = Recheck {
+        gone_on: Some(reprise_driver::runner::BuildId::of(b"another build")),
+        ..Recheck::given_up(reprise_driver::triage::FindingId("F-3a9c21".into()), LEFT_OUT)
+    };
+    assert_eq!((recheck.label(), recheck.is_news()), (crate::Label::NotRun, false));
+}

@@ -178,16 +178,18 @@ impl Recheck {
 
     /// Whether a user needs to hear of it. A finding that is gone is not listed until it is back.
     pub fn is_news(&self) -> bool {
-        self.label() != Label::Gone
+        match self.label() {
+            Label::NotRun if self.error.as_deref() == Some(first::LEFT_OUT) => {
+                self.gone_on.is_none()
+            }
+            label => label != Label::Gone,
+        }
     }
 
     /// The finding's label according to this recheck.
     pub fn label(&self) -> Label {
         match self {
             Recheck { reproduced_as: Some(_), .. } => Label::Known,
-            Recheck { gone_on: Some(_), error: Some(why), .. } if why == first::LEFT_OUT => {
-                Label::Gone
-            }
             Recheck { error: Some(_), .. } => Label::NotRun,
             Recheck { gone_on: Some(_), .. } => Label::Gone,
             Recheck { outside: Some(_), .. } => Label::OutsideProfile,

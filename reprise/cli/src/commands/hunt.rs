@@ -18,7 +18,7 @@ use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
 };
 use reprise_driver::runner::{Build, Runner};
-use reprise_farm::api::{Client, Key, Priority, Source, Status, Submission};
+use reprise_farm::api::{Client, Error, Key, Priority, Source, Status, Submission};
 use reprise_plan::{Catalog, Seed};
 use std::path::PathBuf;
 use std::time::Duration;
@@ -140,13 +140,13 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
     let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
-    let look_for_later_twins = |id, build: &Build| {
-        gate::look_for_later_twins(cx, (id, build), args.jobs, |id| {
-            // A build that stays missing gets its note.
-            farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
-            cx.earlier_build(id)
-        })
+    let builds = |id: &_| {
+        // A build that stays missing gets its note.
+        farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
+        cx.earlier_build(id)
     };
+    let look_for_later_twins =
+        |id, build: &Build| gate::look_for_later_twins(cx, (id, build), args.jobs, builds);
     match (&args.resume, &farm) {
         (Some(name), None) => {
             let (campaign, build) = resume(cx, &state, name.as_deref())?;
@@ -161,9 +161,28 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                 );
             }
             let status = farm.campaign(cx, name.as_deref())?;
-            return summary(
-                Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?,
-            );
+            let (goal, build_id) = (&status.goal, status.build_id.clone());
+            let may_hide_twins = goal.base.is_none() && goal.may_be_compared();
+            if may_hide_twins {
+                farm.copy_ignored_findings(cx, &state, goal)?;
+            }
+            let id = Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?;
+            if may_hide_twins && let Some(build) = builds(&build_id) {
+                look_for_later_twins(id, &build)?;
+                match farm.send_comparison(&state, id) {
+                    // It is a colleague's campaign.
+                    Err(error)
+                        if matches!(
+                            error.downcast_ref(),
+                            Some(Error::Refused { status: 403, .. })
+                        ) =>
+                    {
+                        note(format_args!("note: {error:#}"));
+                    }
+                    sent => sent?,
+                }
+            }
+            return summary(id);
         }
         // A wrong address or token should not cost a compilation.
         (None, Some(farm)) => drop(farm.ask(Client::campaigns)?),

@@ -7,7 +7,7 @@ use crate::show::{note, spinner};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
 use reprise_campaign::{
-    Campaign, CampaignId, CampaignStatus, Origin, RecheckTask, Report, State, Verdict,
+    Campaign, CampaignId, CampaignStatus, Goal, Origin, RecheckTask, Report, State, Verdict,
 };
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_driver::triage::FindingId;
@@ -329,6 +329,19 @@ impl Farm {
     pub fn copy_finding(&self, cx: &Context, state: &State, id: &FindingId) -> Result<()> {
         for campaign in self.ask(|client| client.campaigns_of(id))? {
             self.copy(cx, state, &self.ask(|client| client.status(campaign))?, &[])?;
+        }
+        Ok(())
+    }
+
+    /// Copies the findings that a goal ignores, unless a hunt here has reported them or the farm lacks them.
+    pub fn copy_ignored_findings(&self, cx: &Context, state: &State, goal: &Goal) -> Result<()> {
+        for id in goal.ignore.iter().map(|it| &it.id).filter(|id| goal.declaration(id).is_none()) {
+            if state.history(id)?.iter().all(|it| it.finding.ignored)
+                && let Err(error) = self.copy_finding(cx, state, id)
+                && !matches!(error.downcast_ref(), Some(Error::Refused { status: 404, .. }))
+            {
+                return Err(error);
+            }
         }
         Ok(())
     }

@@ -91,6 +91,8 @@ fn ask_remote(source: &mut Source, checkout: Checkout<'_>) -> Result<()> {
     let (branch, names) = (&source.branch, checkout.remotes(&source.branch)?);
     let remotes = Vec::from_iter(names.iter().map(|name| Remote { checkout, name }));
     let Some(remote) = remotes.first() else { return Ok(()) };
+    let count = if source.is_standing { Source::REPOSITORIES_MAX } else { 1 };
+    source.repositories = remotes.iter().take(count).filter_map(|it| it.repository()).collect();
     let Some(tip) = remote.tip(branch) else {
         let remedy = if checkout.is_shallow()? { ", or clone the whole history" } else { "" };
         note(format_args!(
@@ -105,8 +107,6 @@ fn ask_remote(source: &mut Source, checkout: Checkout<'_>) -> Result<()> {
             .parents
             .extend(remote.parents(branch, tip, Source::TIP_COMMITS_MAX).unwrap_or_default());
     }
-    let count = if source.is_standing { Source::REPOSITORIES_MAX } else { 1 };
-    source.repositories = remotes.iter().take(count).filter_map(|it| it.repository()).collect();
     source.tip = tip;
     Ok(())
 }

@@ -81,6 +81,21 @@ fn the_farm_keeps_a_later_twin_of_an_ignored_finding() {
 }
 
 #[test]
+fn a_resumed_hunt_finds_a_later_twin_of_an_ignored_finding() {
+    for state in ["ci", "empty"] {
+        let cluster = Cluster::on_sqlite();
+        let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+        let hunt = |name, bugs| format!("{} --seeds 0..9 -j1", workdir.plant(name, bugs));
+        let first = cluster.json(1, &format!("hunt {}", hunt("first", &[OLD])));
+        let both = [OLD, &OLD.replace("0..5000", "5000..10000")];
+        let id = text(&first["findings"][0]["id"]);
+        cluster.detach(&format!("{} --ignore {id} --state ci", hunt("later", &both)));
+        cluster.json(1, &format!("hunt --resume -j1 --state {state}"));
+        assert!(!is_listed_as_passed(&cluster), "{state}");
+    }
+}
+
+#[test]
 fn the_farm_and_a_new_copy_agree_with_a_hunt_that_passes_despite_failures() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));

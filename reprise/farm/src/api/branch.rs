@@ -46,7 +46,7 @@ pub struct Source {
     /// All the parents of the commit, the tip and their latest ancestors. A campaign's status has none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parents: BTreeMap<String, Vec<String>>,
-    /// That of the remote which has answered. A standing hunt adds its clone's other remotes, and only
+    /// That of the remote which was asked. A standing hunt adds its clone's other remotes, and only
     /// these then speak for its branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repositories: Vec<Repository>,

@@ -190,10 +190,19 @@ impl Client {
 
     /// Speaks to the coordinator that has the loan whose key is this client's token.
     pub(crate) fn about_loan(&self, request: &LoanRequest) -> Result<LoanReply, Error> {
+        self.about_loan_within(2 * LOAN_BEAT, request)
+    }
+
+    /// The same, but it begins no attempt after this `time`.
+    pub(crate) fn about_loan_within(
+        &self,
+        time: Duration,
+        request: &LoanRequest,
+    ) -> Result<LoanReply, Error> {
         let began = Instant::now();
         let mut reply = self.post("/loan", request);
         for _ in 1..ATTEMPTS_AT_A_LOAN / self.0.addresses() {
-            if reply.is_err() && began.elapsed() < 2 * LOAN_BEAT {
+            if reply.is_err() && began.elapsed() < time {
                 reply = self.post("/loan", request);
             }
         }

@@ -62,11 +62,14 @@ impl Database {
         store.put(&name(stamp), Vec::new())?;
         *stamped() = period;
 
-        let own = self.stamps(store)?.own;
+        let Stamps { own, inherited, .. } = self.stamps(store)?;
+        // These stay in the store, and without their rows would pass for a copy's that has gone on.
+        let kept = Vec::from_iter(inherited.iter().map(|&(at, _)| at));
         for &stamp in &own[..own.len().saturating_sub(KEPT_IN_STORE)] {
             store.delete(&name(stamp))?;
-            let forget = "DELETE FROM stamps WHERE at < $1";
-            self.pool.ask(|sql| sql.rows::<i64>(forget, values![stamp.0 - REMEMBERED]))?;
+            let forget = "DELETE FROM stamps WHERE NOT (at = ANY($1)) AND at < $2";
+            self.pool
+                .ask(|sql| sql.rows::<i64>(forget, values![kept.clone(), stamp.0 - REMEMBERED]))?;
         }
         Ok(())
     }

@@ -545,3 +545,21 @@ fn the_former_place_serves_again_once_the_new_one_is_called_lost() {
     }
     assert_eq!(executable_of(&start_on(&farm.database, old.path()).unwrap(), &early), b"early");
 }
+
+#[test]
+fn a_partial_copy_of_the_store_is_refused_days_after_the_database_has_a_new_home() {
+    let (before, store) = with_store(TestDatabase::sqlite());
+    let build = upload(&before.db, &["waiting"]);
+    before.pass(HOUR);
+    upload(&before.db, &["later"]);
+    // A restart of PostgreSQL looks the same.
+    let farm = Farm::on(before.database.restored());
+    farm.submit_with("ann", "0..3", |it| it.build_id = build.clone());
+    (0..20).for_each(|_| tidy_after(&farm, 25 * HOUR));
+
+    let copy = copy_of(&store);
+    drop(store);
+    fs::remove_file(file_of(copy.path(), "waiting").unwrap()).unwrap();
+    let why = start_on(&farm.database, copy.path()).err().expect("it is refused").to_string();
+    assert!(why.contains("lacks 1 of their files"), "{why}");
+}

@@ -273,8 +273,39 @@ fn a_fork_does_not_speak_for_a_followed_branch() {
 }
 
 #[test]
-#[should_panic(expected = "the fork speaks for the team")]
-fn known_issue_a_fork_that_cannot_be_asked_passes_for_the_team() {
+fn following_from_a_stale_clone_takes_back_no_commit_that_its_remote_has() {
+    for case in ["at the tip", "behind the tip", "after a fork", "cannot ask"] {
+        let (team, farm) = (Repository::new(), Farm::new());
+        let stale = checkout_of(&team, &team.commit("one"), 99);
+        let bug = team.commit("bug");
+        let mirror = checkout_of(&team, &bug, 99);
+        mirror.git("checkout -B main");
+        farm.hunt(&checkout_of(&mirror, &bug, 99), false);
+        match case {
+            "behind the tip" => _ = team.commit("next"),
+            "after a fork" => {
+                _ = farm.hunt(&checkout_of(&mirror, &mirror.commit("own"), 99), false)
+            }
+            "cannot ask" => drop(team),
+            _ => {}
+        }
+        assert_eq!(farm.hunt(&stale, true).1, bug, "{case}");
+    }
+}
+
+#[test]
+fn a_follower_that_cannot_ask_admits_no_fork() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let shared = team.commit("one");
+    let [fork, follower] = [(); 2].map(|()| checkout_of(&team, &shared, 99));
+    drop(team);
+    farm.hunt(&follower, true);
+    let of_fork = checkout_of(&fork, &fork.commit("unmerged"), 99);
+    assert_eq!(farm.hunt(&of_fork, false), (String::new(), shared));
+}
+
+#[test]
+fn a_fork_that_cannot_be_asked_does_not_pass_for_the_team() {
     let (team, farm) = (Repository::new(), Farm::new());
     let shared = team.commit("one");
     let fork = checkout_of(&team, &shared, 99);

@@ -28,7 +28,14 @@ impl Pointer {
         hunt: &Source,
     ) -> Result<Commit, Error> {
         if hunt.is_standing && self.source(sql)?.is_some_and(|it| it.is_foreign_to(hunt)) {
-            return Ok(hunt.commit.clone());
+            // The head may be a fork's, or else have come by a mirror or by the repository's former name.
+            let is_a_forks = match hunt.tip {
+                Some(_) => remote_lacks(sql, commits, hunt, &self.commit)?,
+                None => hunt.tip_at > self.tip_at.max(self.commit.time),
+            };
+            if is_a_forks {
+                return latest_of_remote(sql, commits, hunt);
+            }
         }
         if let Some(tip) = hunt.tip.as_ref().filter(|_| hunt.tip_at >= self.tip_at) {
             let mut tip = Commit { id: tip.clone(), time: hunt.commit.time };
@@ -71,12 +78,7 @@ impl Pointer {
         hunt: &Source,
     ) -> Result<bool, Error> {
         let (head, commit, voucher) = (&self.commit, &hunt.commit, self.voucher(sql)?);
-        if let Some(tip) = &hunt.tip
-            && !commits
-                .ancestry
-                .contains(sql, tip, &commit.id)?
-                .unwrap_or(!hunt.parents.contains_key(tip))
-        {
+        if remote_lacks(sql, commits, hunt, commit)? {
             return Ok(false);
         }
         let tip_at = if hunt.allows_tip(commit) { hunt.tip_at } else { 0 };
@@ -155,4 +157,36 @@ impl Pointer {
         }
         Ok(head)
     }
+}
+
+/// Whether a hunt's remote has answered, with a branch that does not have this commit.
+fn remote_lacks(
+    sql: &mut Sql,
+    commits: &mut Commits<'_>,
+    hunt: &Source,
+    commit: &Commit,
+) -> Result<bool, Error> {
+    let Some(tip) = &hunt.tip else { return Ok(false) };
+    Ok(!commits.ancestry.contains(sql, tip, &commit.id)?.unwrap_or(!hunt.parents.contains_key(tip)))
+}
+
+/// The latest hunted commit that a hunt's remote is known to have, or else the hunt's own.
+fn latest_of_remote(
+    sql: &mut Sql,
+    commits: &mut Commits<'_>,
+    hunt: &Source,
+) -> Result<Commit, Error> {
+    let mut latest = hunt.commit.clone();
+    let Some(tip) = &hunt.tip else { return Ok(latest) };
+    if let Some((time, ..)) = commits.find(sql, &Commit { id: tip.clone(), time: latest.time })? {
+        return Ok(Commit { id: tip.clone(), time });
+    }
+    for other in commits.descendants(sql, &hunt.commit)? {
+        if commits.ancestry.contains(sql, tip, &other.id)? == Some(true)
+            && commits.ancestry.contains(sql, &other.id, &latest.id)? == Some(true)
+        {
+            latest = other;
+        }
+    }
+    Ok(latest)
 }
