@@ -1,8 +1,6 @@
 //! Random sequences of calls on the real host and the simulated one. Whatever the real one
 //! answers, the simulated one must answer under some luck.
 
-#![allow(clippy::disallowed_macros, reason = "a toy is given nothing when it boots")]
-
 use crate::lab::{Toy, plan, tell};
 use crate::say;
 use reprise::Rng;
@@ -10,18 +8,16 @@ use reprise_host::os::{Addresses, Setup, run_tool};
 use reprise_host::{Disk, DiskError, Event, File, Host, Job, Node, NodeId, Span, TimerId};
 use reprise_plan::{Plan, Seed};
 use serde_json::json;
-use std::cell::Cell;
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 const SEQUENCES: u64 = 200;
 const STEPS: u32 = 40;
 const LUCKS: u64 = 64;
 
-thread_local! {
-    /// The seed of the sequence that a node makes.
-    static SEQUENCE: Cell<u64> = const { Cell::new(0) };
-}
+/// The seed of the sequence that a node makes, since a toy is given nothing when it boots.
+static SEQUENCE: AtomicU64 = AtomicU64::new(0);
 
 /// Draws disk calls, and keeps the handles that they open.
 #[derive(Clone)]
@@ -101,7 +97,8 @@ struct Caller {
 
 impl Caller {
     fn begin(host: &mut dyn Host) -> Result<Caller, DiskError> {
-        let calls = Calls { rng: Rng::new(SEQUENCE.get()), files: vec![host.disk().create("a")?] };
+        let calls =
+            Calls { rng: Rng::new(SEQUENCE.load(Relaxed)), files: vec![host.disk().create("a")?] };
         host.set_timer(TimerId(0), Span::ZERO);
         Ok(Caller { calls, steps: 0, answers: Vec::new(), is_over: false })
     }
@@ -184,7 +181,7 @@ fn simulated_answers(luck: u64) -> Vec<String> {
 #[test]
 fn the_simulated_host_can_answer_random_calls_as_the_real_one_does() {
     for sequence in 0..SEQUENCES {
-        SEQUENCE.set(sequence);
+        SEQUENCE.store(sequence, Relaxed);
         let real = real_answers();
         if !(0..LUCKS).any(|luck| simulated_answers(luck) == real) {
             let difference = real.iter().zip(simulated_answers(0)).find(|(a, b)| *a != b);
