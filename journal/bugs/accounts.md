@@ -93,3 +93,4 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | The store's remedies | remedies-1 to 4 | One variant of remedies-2 |
 | The fixes of the store's waits | waits-1, 2 and 4 | Part of waits-3 |
 | The gate, `verify` and stories | tg-1, 3 and 6 to 8 | tg-4, and part of tg-2 and 5 |
+| The fixes of floods and stamps | tflood-1 to 5 | |
