@@ -76,7 +76,10 @@ impl<const SYNCS: bool> System for Sets<SYNCS> {
     fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static {
         |node, host| {
             always!(host, node == NodeId(0), "store.is_first");
+            always!(host, node.0 < 2, "store.is_early");
+            always!(host, node.0 < 2, "store.is_early");
             if node != NodeId(0) {
+                always!(host, node.0 < 3, "store.is_early");
                 always!(host, node == NodeId(1), "store.is_second");
             }
             let disk = host.disk();
@@ -132,4 +135,12 @@ fn a_run_names_the_terms_that_it_checked_and_the_assertions_that_held() {
     let checks = run::<Sets<true>>(&plan, &mut ()).unwrap().checks.unwrap();
     let made = ["sets: Fresh", "store.is_first", "store.is_second"].map(|it| checks.contains(it));
     assert_eq!(made, [true, true, false], "{checks:?}");
+}
+
+#[test]
+fn an_assertion_does_not_stand_in_for_another_with_its_name() {
+    let plan = expand::<Sets<true>>(&Profile::reference::<Sets<true>>(), Seed(0));
+    let checks = run::<Sets<true>>(&plan, &mut ()).unwrap().checks.unwrap();
+    let terms = Vec::from_iter(checks.iter().filter_map(|it| it.strip_prefix("store.is_early: ")));
+    assert_eq!(terms, ["node.0 < 2", "node.0 < 2 (in 2 places)"]);
 }

@@ -10,7 +10,7 @@ use crate::model::KeyValue;
 use crate::record::{Hint, Record};
 use reprise::Inspector;
 use reprise::linearizability::{
-    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, all_contradictions,
+    Contradiction, DEFAULT_BUDGET, History, OpId, Symptom, Verdict, contradictions_behind,
     hinted_output,
 };
 use reprise::plan::Violation;
@@ -27,11 +27,11 @@ pub fn check(
     history: &History<KeyValue>,
 ) -> Result<(), Violation> {
     let proved = |it: &_| violation(record, history, it, "no order of the operations explains");
-    let first = match reprise::linearizability::check(history, DEFAULT_BUDGET) {
+    let (first, found) = match reprise::linearizability::check(history, DEFAULT_BUDGET) {
         Verdict::Linearizable => return Ok(()),
-        Verdict::Violated(found) => proved(&found),
+        Verdict::Violated(found) => (proved(&found), found),
         Verdict::Undecided(found) => match ledger::refute(history) {
-            Some(proof) => refuted(record, &found, proof),
+            Some(proof) => (refuted(record, &found, proof), found),
             None => return Err(undecided(record, history, &found)),
         },
     };
@@ -39,7 +39,10 @@ pub fn check(
     if !world.reports(PROPERTY.0) {
         return Ok(());
     }
-    all_contradictions(history, DEFAULT_BUDGET)
+    // A read of an old state explains no loss in the current one.
+    let is_loss =
+        |it: &Contradiction| it.symptom.misses_a_write() && old_read(record, it).is_none();
+    contradictions_behind(history, &found, is_loss)
         .into_iter()
         .try_for_each(|other| world.reported(Err(proved(&other))))
 }
@@ -95,13 +98,21 @@ fn violation(
 /// Who happened to notice a wrong state says nothing about its cause, so it is left out. How a read
 /// was served matters only if the store admits that it read an old state.
 fn symptom(record: &Record, found: &Contradiction) -> String {
+    match (old_read(record, found), found.symptom, record.details(found.culprit).hint) {
+        (Some(how), ..) => format!("stale read, {how}"),
+        (_, Symptom::StaleRead, Some(Hint::Written { .. })) => Symptom::LostWrite.to_string(),
+        (_, symptom, _) => symptom.to_string(),
+    }
+}
+
+/// How a stale read was served, if the store admits that it read an old state.
+fn old_read(record: &Record, found: &Contradiction) -> Option<&'static str> {
     let hint = |op: &OpId| record.details(*op).hint;
     let latest = found.operations.iter().filter_map(hint).map(Hint::index).max();
-    match (found.symptom, hint(&found.culprit)) {
-        (Symptom::StaleRead, Some(Hint::Read { index, leased })) if Some(index) < latest => {
-            format!("stale read, {}", if leased { "by lease" } else { "clock-free" })
-        }
-        (Symptom::StaleRead, Some(Hint::Written { .. })) => Symptom::LostWrite.to_string(),
-        (symptom, _) => symptom.to_string(),
-    }
+    let Hint::Read { index, leased } = hint(&found.culprit)? else { return None };
+    (found.symptom == Symptom::StaleRead && Some(index) < latest).then_some(if leased {
+        "by lease"
+    } else {
+        "clock-free"
+    })
 }

@@ -171,7 +171,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             (former, _) => former.cloned(),
         };
         // Another bug makes a fix no fix, but says nothing of where this one came from.
-        if bug.is_some_and(|bug| !counterexample.may_show(&bug)) {
+        if !seen.fails_in_the_same_runs && bug.is_some_and(|bug| !counterexample.may_show(&bug)) {
             answer.exit = Exit::Inconclusive;
         }
     }

@@ -127,20 +127,23 @@ impl<'a> Judge<'a> {
 
     /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing.
     pub fn attribute_unsupported_runs(&self, rounds: &[CampaignId]) -> Result<()> {
-        let (mut runs, mut unsupported) = (0, Vec::new());
+        // Seeds and short runs are counted apart, since short runs are many and seldom hard to check.
+        let (mut runs, mut lacking, mut unsupported) = ([0; 2], [0; 2], Vec::new());
         for &round in rounds {
             let totals = self.state.totals(round)?;
-            runs += totals.seeds_checked + totals.guided.runs;
+            runs = [runs[0] + totals.seeds_checked, runs[1] + totals.guided.runs];
             for (finding, seeds) in self.findings_of(round)?.into_iter().filter(|it| it.0.counts())
             {
                 if finding.failure.kind.is_bug() || seeds.is_empty() {
                     return Ok(());
                 }
-                unsupported
-                    .extend(seeds.into_iter().map(|it| (round, it, finding.failure_type.clone())));
+                for seed in seeds {
+                    lacking[usize::from(self.state.is_short_run(round, seed)?)] += 1;
+                    unsupported.push((round, seed, finding.failure_type.clone()));
+                }
             }
         }
-        if unsupported.len() as u64 * RUNS_PER_UNSUPPORTED_MIN > runs {
+        if lacking.into_iter().zip(runs).any(|(it, runs)| runs / RUNS_PER_UNSUPPORTED_MIN < it) {
             return Ok(());
         }
         let mut runner = Runner::new(self.head);
@@ -278,6 +281,14 @@ impl<'a> Judge<'a> {
         let plans = plans.flatten();
         let is_beyond_base = origins.values().any(|it| *it == Worth::BeyondBase);
         let search = |change: Change<'_>| match change.find_new_bug(&failure_type, plans)? {
+            Some((.., attribution))
+                if self.unasked_cpu_max.is_some()
+                    && (attribution.origin != BugOrigin::Introduced
+                        || attribution.variations == 0) =>
+            {
+                note(format_args!("warning: {first} may hide another bug: {attribution}"));
+                Ok(None)
+            }
             Some((index, new, attribution)) if attribution.variations > 0 || !is_beyond_base => {
                 Ok(Some((index, change.count_variations(new)?, attribution)))
             }
@@ -287,10 +298,6 @@ impl<'a> Judge<'a> {
             self.compare(last, format!("the failures of {first}"), self.unasked_cpu_max, search)?;
         error.map_or(Ok(()), Err)?;
         let Some((index, shrunk, attribution)) = found else { return Ok(()) };
-        if self.unasked_cpu_max.is_some() && attribution.origin != BugOrigin::Introduced {
-            note(format_args!("warning: {first} may hide another bug: {attribution}"));
-            return Ok(());
-        }
         let ShrunkFailure { plan, failure, variations, faults_before, minimal } = shrunk;
         let (round, example_seed) = places[index];
         let new = self.replayed(Finding {

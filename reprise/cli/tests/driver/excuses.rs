@@ -182,6 +182,16 @@ fn a_rare_run_with_no_verdict_holds_up_a_change_only_if_it_may_hide_a_new_bug() 
 }
 
 #[test]
+fn short_runs_do_not_make_up_for_seeds_with_no_verdict() {
+    let workdir = Workdir::new();
+    let hard = format!("{}..{}/1/unsupported/long/Too long.", workdir.lot(0), workdir.lot(0) + 1);
+    let [head, _] = ["head", "base"].map(|name| workdir.plant(name, &[&hard]));
+    workdir.write("lots.toml", &workdir.read("lots.toml").replace("1s", "300s"));
+    let gate = format!("hunt {head} --base ./base --seeds 0..40 --guided --no-shrink -j1");
+    workdir.json(2, &gate);
+}
+
+#[test]
 fn the_reference_profile_leaves_out_a_symptom_beside_declarations_and_in_a_gate() {
     let workdir = Workdir::new();
     workdir.plant("base", &[]);

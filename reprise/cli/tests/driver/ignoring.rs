@@ -35,7 +35,9 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
             let hunt = hunt.replace("-j2", "-j1");
             let alone = workdir.json(0, &hunt);
             assert!(number(&alone["ignored_alike"]) > 0);
-            assert_eq!(alone["ignored_undecided"], 0);
+            // Short runs can also reach the late copy by `buggify!` alone, which leaves a doubt.
+            let may_doubt = known == LATE_COPY && search.contains("--guided");
+            assert!(may_doubt || alone["ignored_undecided"] == 0);
 
             workdir.profile("bugs.toml", &[known, other]);
             let both = workdir.json(1, &hunt);
@@ -130,6 +132,36 @@ fn known_issue_ignoring_a_bug_hides_no_twin_that_its_first_build_has_too() {
     let id = workdir.json(1, &format!("{hunt} 0..1"))["findings"][0]["id"].take();
     let both = workdir.run(&format!("{hunt} 1..2 --ignore {}", text(&id)));
     assert!(!both.succeeded(), "the hunt passed");
+}
+
+#[test]
+fn a_hunt_warns_of_an_ignored_failure_that_the_first_build_cannot_run() {
+    let workdir = Workdir::new();
+    let [accepted, refused] =
+        [false, true].map(|is| (0..).find(|&it| (workdir.lot(it) % 10 == 3) == is).unwrap());
+    let hunt = |name, rule, seed| {
+        let build = workdir.plant(name, &[rule, "0..10000/1/fresh_reads/stale/It is old."]);
+        format!("hunt {build} -j2 --no-shrink --seeds {seed}..{}", seed + 1)
+    };
+    let found =
+        workdir.json(1, &hunt("first", "# refuses short runs of every tenth lot", accepted));
+    let (later, id) = (hunt("later", "# runs all", refused), text(&found["findings"][0]["id"]));
+    let errors = workdir.run(&format!("{later} --ignore {id}")).errors();
+    assert!(errors.contains(&format!("{id} may hide another bug")), "{errors}");
+}
+
+/// A common twin of the rare bug would give the very same runs.
+#[test]
+#[should_panic(expected = "the hunt failed")]
+fn known_issue_an_ignored_bug_that_becomes_far_likelier_stays_ignored() {
+    let workdir = Workdir::new();
+    let hunt = |name, one_in| {
+        let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
+        format!("hunt {} -j2 --seeds", workdir.plant(name, &[&bug]))
+    };
+    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 50)))["findings"][0]["id"].take();
+    let later = workdir.run(&format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
+    assert_ne!(later.status(), 1, "the hunt failed");
 }
 
 #[test]

@@ -177,3 +177,16 @@ fn with_bisect_a_commit_whose_bug_has_the_symptom_in_other_words_is_skipped() {
     workdir.plant("both", &[&bug.replace("/1/", "/3/"), &other]);
     workdir.json(1, &format!("{verify} --build ./both"));
 }
+
+#[test]
+fn with_bisect_a_commit_from_before_the_check_was_reworded_is_bad() {
+    let workdir = Workdir::new();
+    let buggy =
+        workdir.plant("buggy", &["0..10000/2/fresh_reads/stale/A cached reply was trusted."]);
+    let hunt = workdir.json(1, &format!("hunt {buggy} --seeds 0..9 --no-shrink"));
+    let verify = format!("verify {} -j2 --seeds 0 --bisect", text(&hunt["findings"][0]["id"]));
+    for (one_in, status) in [(2, 1), (1, 125), (4, 125)] {
+        workdir.plant("earlier", &[&format!("0..10000/{one_in}/fresh_reads/stale/It is too old.")]);
+        workdir.json(status, &format!("{verify} --variations 256 --build ./earlier"));
+    }
+}

@@ -16,7 +16,7 @@ use crate::triage::parallel::run_all;
 use crate::triage::shrink::is_runaway;
 use crate::triage::vary::reroll;
 use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Wording};
-use reprise_plan::{Action, Catalog, Failure, FailureKind, Fault, Plan};
+use reprise_plan::{Action, Catalog, Failure, FailureKind, Fault, FaultKind, Plan};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
 use std::fmt;
@@ -226,7 +226,7 @@ impl KnownBug {
         let mut plan = Plan { recorded: None, ..plan.clone() };
         plan.report.stop_ignoring(&failure_type.property, &failure_type.symptom);
         let Some(whole) = failing(plan)? else { return Ok(Likeness::NotShown) };
-        let is_decided = known.iter().any(|bug| {
+        let mut is_decided = known.iter().any(|bug| {
             bug.difference(catalog, &whole).is_none()
                 && (bug.needs().next().is_some() || !bug.probes.is_empty())
         });
@@ -243,6 +243,12 @@ impl KnownBug {
                 for need in bug.needs() {
                     waiting.extend(failing(without(&need))?);
                 }
+            } else if witness.plan.faults.iter().any(|it| it.action.kind() == FaultKind::Buggify)
+                && known.iter().any(|bug| bug.has_left_every_trace_in(catalog, &witness.run))
+            {
+                // A `buggify!` site can do a fault's work, as by sending a message twice.
+                is_decided = false;
+                waiting.extend(failing(without(&[FaultFamily::Buggify].into()))?);
             } else {
                 let differences = known.iter().filter_map(|it| it.difference(catalog, &witness));
                 let difference = listed(&BTreeSet::from_iter(differences), ", and ");
@@ -268,6 +274,13 @@ impl KnownBug {
         // A declaration excuses only what is shown to have reached its probes.
         let can_miss = self.needs_every_probe || are_probes_known(run);
         (can_miss && missed.len() > allowed).then_some(missed)
+    }
+
+    /// Whether a failing run has its wording, and reaches all its probes, of which there are some.
+    fn has_left_every_trace_in(&self, catalog: &Catalog, run: &Run) -> bool {
+        run.failure.as_ref().is_some_and(|it| self.may_be_worded(&Wording::of(it)))
+            && !self.probes.is_empty()
+            && self.probes.is_subset(&probes(catalog, run))
     }
 
     fn may_be_worded(&self, wording: &Wording) -> bool {

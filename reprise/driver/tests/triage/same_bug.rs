@@ -141,6 +141,7 @@ fn a_check_that_runs_no_longer_make_proves_no_fix() {
         (Some(&["fresh: strictly"][..]), Verdict::Inconclusive),
         (Some(&["fresh", "fresh: loosely"]), Verdict::Inconclusive),
         (Some(&["fresh", "fresh: strictly"]), Verdict::Fixed),
+        (Some(&["fresh", "fresh: { strictly }"]), Verdict::Fixed),
         (None, Verdict::Fixed),
     ] {
         let new = Checks(failing(|_| None), checks);
@@ -329,8 +330,8 @@ impl<O: Oracle> Oracle for Buggified<O> {
     }
 }
 
-#[test]
-fn a_second_bug_that_buggify_leads_to_the_same_probes_is_reported() {
+/// Compares a failure that needs only a `buggify!` site with one that needs a crash, and has its probes.
+fn likeness_under_buggify() -> Likeness {
     let site = Action::Buggify { site: "step_down".into(), per_million: Chance(1_000_000) };
     let with = |action| Plan { faults: vec![fault(5, 0, action)], ..short(1, &[]) };
     let known = with(Action::Crash);
@@ -340,7 +341,19 @@ fn a_second_bug_that_buggify_leads_to_the_same_probes_is_reported() {
     }));
     let bug = KnownBug::learn(&oracle, &analyse(&oracle, &known).unwrap()).unwrap();
     let case = (&with(site.clone()), &FailureType::of(&stale()));
-    let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap();
+    KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap()
+}
+
+#[test]
+fn a_known_bug_that_buggify_leads_to_is_no_new_finding() {
+    assert!(matches!(likeness_under_buggify(), Likeness::Undecided(_)));
+}
+
+/// A second bug there gives the very same runs.
+#[test]
+#[should_panic(expected = "the second bug is Undecided")]
+fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
+    let likeness = likeness_under_buggify();
     assert!(matches!(likeness, Likeness::Other(..)), "the second bug is {likeness:?}");
 }
 

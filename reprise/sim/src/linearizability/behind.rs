@@ -8,7 +8,9 @@ use crate::linearizability::check::check_parts;
 use crate::linearizability::history::Op;
 use crate::linearizability::partition::parts;
 use crate::linearizability::search::Optionals;
-use crate::linearizability::{Contradiction, History, Model, OpId, Symptom, Verdict};
+use crate::linearizability::{
+    Contradiction, DEFAULT_BUDGET, History, Model, OpId, Symptom, Verdict,
+};
 use std::collections::BTreeMap;
 
 /// A part loses all its reads once so many of them have had one symptom.
@@ -31,6 +33,22 @@ where
     let (mut found, mut alike) = (sieve.found, Alike::default());
     found.sort_by_key(|it| history.op(it.culprit).returned);
     found.retain(|it| alike.count(it.symptom) <= ALIKE_MAX);
+    found
+}
+
+/// Those to report after the `first`. One missed write has several symptoms, by which operation meets it, so
+/// only the first contradiction that `misses_a_write` counts.
+pub fn contradictions_behind<M>(
+    history: &History<M>,
+    first: &Contradiction,
+    misses_a_write: impl Fn(&Contradiction) -> bool,
+) -> Vec<Contradiction>
+where
+    M: Model<Input: Clone, Output: Clone> + Clone,
+{
+    let (mut found, mut is_told) =
+        (all_contradictions(history, DEFAULT_BUDGET), misses_a_write(first));
+    found.retain(|it| !(misses_a_write(it) && std::mem::replace(&mut is_told, true)));
     found
 }
 

@@ -38,7 +38,7 @@ mod unseen;
 mod verdict;
 mod window;
 
-pub use behind::all_contradictions;
+pub use behind::{all_contradictions, contradictions_behind};
 pub use cells::Cells;
 pub use check::{DEFAULT_BUDGET, check, hinted_output};
 pub use history::{History, InBranch, OpId, Outcome};

@@ -58,6 +58,13 @@ pub enum Symptom {
     ImpossibleOutput,
 }
 
+impl Symptom {
+    /// Whether the culprit did not see a write that it should have.
+    pub fn misses_a_write(self) -> bool {
+        matches!(self, Symptom::StaleRead | Symptom::LostWrite | Symptom::OutOfOrder)
+    }
+}
+
 impl fmt::Display for Symptom {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {

@@ -26,8 +26,18 @@ impl ChecksMade {
         self.others.borrow_mut().insert(name.into());
     }
 
+    /// Each site that has held adds an entry, so that none stands in for another with its name.
     pub fn names(&self) -> BTreeSet<String> {
+        let mut names = self.others.take();
         let held = self.table.iter().zip(&self.has_held).filter(|(_, has_held)| **has_held);
-        held.map(|(it, _)| it.name.into()).chain(self.others.take()).collect()
+        for (Assertion { name, condition }, _) in held {
+            names.insert(name.to_string());
+            let (mut term, mut places) = (format!("{name}: {condition}"), 1);
+            while !names.insert(term) {
+                places += 1;
+                term = format!("{name}: {condition} (in {places} places)");
+            }
+        }
+        names
     }
 }

@@ -3,6 +3,7 @@
 use crate::bank::{Ask, Bank};
 use reprise::linearizability::{
     DEFAULT_BUDGET, History, OpId, Symptom, Verdict, all_contradictions, check,
+    contradictions_behind,
 };
 
 /// An operation that is hinted to take effect in its turn.
@@ -144,4 +145,35 @@ fn known_issue_a_wrong_write_hides_no_later_contradiction_on_its_key() {
     done(history, Ask::Get(vec![0]), &[50]);
     let found = all_contradictions(history, DEFAULT_BUDGET);
     assert!(found.len() > 1, "the stale read is hidden: {found:?}");
+}
+
+/// The later symptoms of a history in which a read misses a write to key 0, and a write then misses one to `key`.
+fn behind_a_stale_read(key: u32) -> Vec<Symptom> {
+    let history = &mut History::new(Bank);
+    for key in [0, 1] {
+        done(history, Ask::Add(key, 100), &[100]);
+        done(history, Ask::Add(key, 3), &[103]);
+    }
+    done(history, Ask::Get(vec![0]), &[100]);
+    done(history, Ask::Add(key, 1), &[101]);
+    let Verdict::Violated(first) = check(history, DEFAULT_BUDGET) else { panic!("it passed") };
+    assert_eq!(first.symptom, Symptom::StaleRead);
+    assert!(
+        all_contradictions(history, DEFAULT_BUDGET)
+            .iter()
+            .any(|it| it.symptom == Symptom::LostWrite)
+    );
+    let found = contradictions_behind(history, &first, |it| it.symptom.misses_a_write());
+    found.into_iter().map(|it| it.symptom).collect()
+}
+
+#[test]
+fn a_missed_write_does_not_return_under_another_symptom() {
+    assert_eq!(behind_a_stale_read(0), []);
+}
+
+#[test]
+#[should_panic(expected = "the lost write is hidden")]
+fn known_issue_a_stale_read_hides_no_lost_write_of_another_bug() {
+    assert!(behind_a_stale_read(1).contains(&Symptom::LostWrite), "the lost write is hidden");
 }

@@ -4,6 +4,7 @@
 //! fails like the original. The *features* of the original are its symptom, its wording, and the
 //! probes that it hits and a run without its faults does not.
 
+use super::duel::is_same_run;
 use super::{Counterexample, OtherBug, Source, Tally, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
@@ -248,12 +249,26 @@ impl<'a> Comparison<'a> {
             before,
             after: self.tally(|trial| &trial.after, is_counted),
             counterexample: against.or(doubtful),
+            fails_in_the_same_runs: self.fails_in_the_same_runs(),
             stretched: 0,
             seeds: 0,
             rerun: 0,
             others,
             cpu: self.cpu,
         }
+    }
+
+    /// Two bugs that fail every run also fail together, so some runs must pass.
+    fn fails_in_the_same_runs(&self) -> bool {
+        let pairs =
+            || self.trials.iter().filter_map(|it| it.before.as_ref().zip(it.after.as_ref()));
+        let mut catches = pairs().filter(|(old, _)| old.fails_like_original()).peekable();
+        let mut passes = pairs().filter(|(old, _)| old.run.failure.is_none()).peekable();
+        catches.peek().and(passes.peek()).is_some()
+            && passes.all(|(_, new)| !new.same_property)
+            && catches.all(|(old, new)| {
+                is_same_run(&old.run, &new.run) && !new.missing.contains(&Difference::Symptom)
+            })
     }
 
     /// Two bugs that break one property are told apart by a feature of the original which many of

@@ -67,6 +67,9 @@ pub struct Verification {
     pub after: Tally,
     /// The failure that speaks against the fix, if any does.
     pub counterexample: Option<Counterexample>,
+    /// Whether the new build has the symptom in the very same runs as the old, and in no others. It then
+    /// has the same bug, however its check words that.
+    pub fails_in_the_same_runs: bool,
     /// How many variations with longer faults, added pauses or other aims the new build ran afterwards.
     pub stretched: usize,
     /// How many whole seeds it ran after those, recorded failures included.

@@ -31,7 +31,10 @@ impl UnmadeChecks {
 
     pub fn cross_off(&mut self, new: &Run) {
         if let Some(Outcome { checks, .. }) = &new.outcome {
-            self.0.retain(|check| checks.as_ref().is_some_and(|made| !made.contains(check)));
+            self.0.retain(|check| {
+                let is_it = |made: &String| unformatted(made).eq(unformatted(check));
+                checks.as_ref().is_some_and(|made| !made.iter().any(is_it))
+            });
         }
     }
 

@@ -5,7 +5,8 @@ use super::model::Registers;
 use super::order::likely_order;
 use super::{Op, Value};
 use crate::linearizability::{
-    Contradiction, DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, all_contradictions, check,
+    Contradiction, DEFAULT_BUDGET, History, Key, OpId, Outcome, Verdict, check,
+    contradictions_behind,
 };
 use crate::{AllowedLoss, Era, Inspector, Operation, Standing};
 use reprise_host::{NodeId, Span};
@@ -170,7 +171,7 @@ impl HistoryChecker {
         if !world.reports(super::LINEARIZABILITY.0) {
             return Ok(());
         }
-        all_contradictions(&self.history, DEFAULT_BUDGET)
+        contradictions_behind(&self.history, &found, |it| it.symptom.misses_a_write())
             .into_iter()
             .try_for_each(|other| world.reported(Err(self.violation(&other))))
     }
