@@ -6,8 +6,8 @@
 
 **Cause.** An exception, made after one false alarm in 600 short runs.
 
-**Fix.** The exception is deleted. Such a failure is reported, as one with any other fault is.
+**What failed.** Deleting the exception [failed the hunts of unchanged builds](ti-5-buggify-splits-a-declared-bug.md), and was undone. One bug that a site also reaches gives the same runs as two.
 
-**Cost, and what is left.** A bug that a site also leads to is listed twice, and must be ignored or declared twice.
+**What is left.** It is open. The hunt warns of such a failure.
 
-**Test.** `a_second_bug_that_buggify_leads_to_the_same_probes_is_reported`.
+**Test.** `known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored` is expected to fail.
