@@ -45,9 +45,10 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | KS-63, 69 to 71, 76 to 80 | [A line for each](../reading-the-weakened-tests.md) |
 | KS-88 to 92, 96 to 98 | Leads about lost time. No time. |
 | KS-93 to 95 | Gaps |
-| KT-3, 4, 16, 17, 28, 34, 37, 45, 50, 55, 66, 67, 78, 105 | Fixed |
+| KT-3, 4, 16, 17, 28, 34, 37, 45, 50, 55, 66, 67, 105 | Fixed |
 | KT-5 to 7, 9 to 15, 32, 33, 35, 40, 41, 43, 44, 51, 54 | Fixed in part |
 | KT-1 | Tried, and failed |
+| KT-78 | A fix blamed unchanged builds, and was undone. |
 | KT-8, 42, 46, 49, 52, 56, 60 | No time |
 | KT-2, 21 to 27, 29 to 31, 36, 38, 39, 47, 48, 53, 57, 59, 61, 62 | No time. Most are among [the limits](../../docs/reprise/limits.md). |
 | KT-18 to 20, 63 to 65 | Left out, as speed work or features |
@@ -94,3 +95,4 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | The fixes of the store's waits | waits-1, 2 and 4 | Part of waits-3 |
 | The gate, `verify` and stories | tg-1, 3 and 6 to 8 | tg-4, and part of tg-2 and 5 |
 | The fixes of floods and stamps | tflood-1 to 5 | |
+| The fixes of `--ignore` and `verify` | ti-1, 3 to 5, 7 and 9 | ti-2 only warns. ti-6. ti-8 is a recorded cost. |
