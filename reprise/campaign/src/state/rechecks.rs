@@ -121,7 +121,7 @@ impl State {
     ) -> Result<OnFarm, Error> {
         // Each name, with the last campaign that has taken over its failures.
         let (mut ids, mut copied, mut records) = (BTreeMap::new(), at_hand, self);
-        for occurrence @ Occurrence { campaign, finding, .. } in evidence.occurrences() {
+        for occurrence @ Occurrence { campaign, .. } in evidence.occurrences() {
             let rechecks = records.failed_rechecks(*campaign)?;
             for id in occurrence.takes_over(&rechecks) {
                 let last = ids.entry(id.clone()).or_insert(*campaign);

@@ -237,8 +237,9 @@ fn a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing(database: 
     let paused = team.pause_at(|task| matches!(task, Task::Judge(_)));
     let late = team.hunt("ann", 4, "main");
     assert_eq!(team.farm.status(late).seeds_failed, 2);
+    team.worker = paused;
+    team.farm.round(std::slice::from_mut(&mut team.worker));
     team.worker.presence = |_| Presence::Present;
-    team.farm.round(&mut [paused]);
     team.work();
     assert_eq!((team.on("main").fix, team.news()), (None, vec![]));
     assert_eq!(team.on("main").unproven_on, Some(commit(8)));
