@@ -153,6 +153,11 @@ pub enum Origin {
     Unknown,
     /// The process has read them, from a file or the network.
     Quoted,
+    /// They mention a panic, and were a line in a pipe.
+    Piped {
+        /// How many bytes have been put before them since.
+        prefix: usize,
+    },
     /// They tell of a Rust panic, and a thread is panicking.
     Panic,
 }

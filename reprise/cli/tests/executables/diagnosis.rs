@@ -83,3 +83,19 @@ fn a_command_outlasts_a_failure_and_the_end_of_its_run() {
         assert!(visit["output"] == output && visit["summary"].to_string().contains(end), "{visit}");
     }
 }
+
+#[test]
+fn a_machine_that_waits_for_another_starts_while_a_command_runs() {
+    let machines = "tools = ['bash']\n\
+        [[node]]\nprogram = 'sh'\nargs = ['-c', 'sleep 1; echo up; sleep 999']\nready = 'up'\n\
+        [[node]]\nprogram = '/usr/bin/python3'\nafter = ['n0']\nargs = ['-S', '-c', \
+        'import socket, time; it = socket.create_server((\"\", 5000)); time.sleep(999)']\n";
+    let workdir = system(machines, "only_faults = []");
+    let build = run(&workdir, 0, "build")["build_id"].take();
+    let words =
+        format!("replay 1 --json --build {} --node n0 --exec-at 3 --", build.as_str().unwrap());
+    let mut command = workdir.command(&words);
+    command.args(["bash", "-c", "sleep 5; : </dev/tcp/10.0.0.2/5000 && echo reached"]);
+    let visit = crate::workdir::Running::start(&mut command).finish().json(0);
+    assert_eq!(visit["output"], json!(["reached"]));
+}

@@ -216,3 +216,27 @@ fn known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself() {
     let workdir = system(&machine("node", PYTHON, &["-S", "-c", script]), "");
     assert!(!crate::passes(&workdir), "the hunt passed");
 }
+
+#[test]
+fn a_panic_counts_whatever_a_pipeline_puts_before_it() {
+    for (words, filter, status) in [
+        (RUST, "sed 's/^/server: /'", 1),
+        (RUST, r#"while read -r it; do echo "Wed UTC $it"; done | sed 's/^/one /'"#, 1),
+        ("panic: lost\n\ngoroutine 1 [running]:", "sed 's/^/server: /'", 1),
+        (&format!("put job:7 {RUST}"), "sed 's/^/server: /'", 0),
+    ] {
+        let script = format!(r#"echo "$0" | {filter} >>server.log; sleep 999"#);
+        violation(&machine("node", "sh", &["-c", &script, words]), status);
+    }
+}
+
+#[test]
+fn a_traceback_keeps_a_last_line_that_names_what_was_read() {
+    let script = r#"echo the third record >wal.log; read it <wal.log
+        echo "$0 $it" >>server.log; echo INFO serving >>server.log; sleep 999"#;
+    let trace = "Traceback (most recent call last):\n  File \"a.py\", line 2, in f\nValueError:";
+    let node = machine("node", "sh", &["-c", script, trace]);
+    violation(&format!("expected_exceptions = ['ValueError']\n{node}"), 0);
+    let found = violation(&format!("expected_exceptions = ['OSError']\n{node}"), 1);
+    assert_eq!(found["symptom"], "ValueError at a.py:2");
+}

@@ -166,4 +166,8 @@ fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
     hunt(shared + &read("app:audit:1"), 0);
     let part = write("order:$n") + &write("order:$n:state") + &read("order:1:state");
     assert!(hunt(part, 2).contains("`order*`"));
+
+    hunt(write("order:Q${n}Z") + &write("order:QZZ") + &read("order:Q1Z"), 0);
+    let tables = ('g'..='o').map(|it| format!("app:{it}:1")).map(|it| write(&it) + &read(&it));
+    assert!(hunt(String::from_iter(tables) + &write("app:audit:$n"), 2).contains("`app*audit*`"));
 }

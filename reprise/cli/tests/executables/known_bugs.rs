@@ -169,3 +169,13 @@ fn ignoring_a_bug_that_needs_no_fault_does_not_hide_one_that_misses_its_probe() 
     let twin = run(&workdir, 1, &hunt)["findings"][0].take();
     assert!(text(&twin["set_apart"]).contains("forgets"), "{twin:#}");
 }
+
+#[test]
+fn a_probe_that_only_tells_how_early_the_declared_plan_fails_is_not_needed() {
+    let workdir = with_a_twin("[]", "0.01");
+    let script = workdir.read("node.sh").replace("[ $1 = 1 ]", "[ -e snapshot ]");
+    workdir.write("node.sh", &script.replace(": >started;", ": >started; sleep 5; : >snapshot;"));
+    edit(&workdir, "duration = '2s'", "duration = '30s'");
+    edit(&workdir, "every = '300ms'", "every = '10s'");
+    assert_eq!(run(&workdir, 0, HUNT)["findings"][0]["declared_as"], "forgets");
+}

@@ -58,6 +58,7 @@ static void ask(void) {
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();
         if (strstr(name, "asserts_once_tried") && !replies++) assert_true();
+        if (strstr(name, "closes_late")) usleep(1100000);
         close(connection);
     }
     exit(0);

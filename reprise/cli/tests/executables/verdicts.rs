@@ -461,3 +461,13 @@ mod slow {
         run(&system(&machine("node", &["spin_without_room"]), NO_FAULTS), 0, "replay 1");
     }
 }
+
+#[test]
+fn errors_are_no_replies_for_a_client_that_closes_late() {
+    for (later, status) in [("+OK", 0), ("-LOADING still", 1)] {
+        let workdir = asking("server_errs_after_restart", "ask_asserts_once_served_closes_late");
+        let replies = format!("env.ANSWER = '+OK'\nenv.ERROR = '{later}'\nenv.REPLY");
+        workdir.write("reprise.toml", &workdir.read("reprise.toml").replace("env.REPLY", &replies));
+        hunt(&workdir, status);
+    }
+}

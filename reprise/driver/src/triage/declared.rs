@@ -7,9 +7,10 @@ use crate::runner::{Run, RunError};
 use crate::triage::analyse::reproduce;
 use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::vary;
+use crate::triage::timeline;
+use crate::triage::vary::{reroll, vary};
 use crate::triage::{FailureType, KnownBug, Oracle, ShrunkFailure, TriageError};
-use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan};
+use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan, Span};
 
 /// So many variations of a plan show which probes its failures have in common.
 const VARIATIONS: u64 = 32;
@@ -125,11 +126,26 @@ fn signs(
     let usual = probes(catalog, &oracle.run(&Plan { faults: Vec::new(), ..plan.clone() })?);
     let of = |run: &Run| is_its(run).then(|| &probes(catalog, run) - &usual);
     let first = of(&oracle.run(plan)?);
-    let count = if first.as_ref().is_some_and(|it| it.is_empty()) { 0 } else { VARIATIONS };
-    let varied = |number| vary(plan, catalog, number);
-    let runs = run_all(oracle, &Vec::from_iter((0..count).map(varied)))?.runs;
+    if first.as_ref().is_some_and(|it| it.is_empty()) {
+        return Ok(Vec::new());
+    }
+    let near = (0..VARIATIONS).map(|number| vary(plan, catalog, number));
+    let runs = run_all(oracle, &Vec::from_iter(near.chain(at_other_times(plan))))?.runs;
     let common = runs.iter().flatten().filter_map(of).chain(first).reduce(|a, b| &a & &b);
     Ok(common.into_iter().flatten().collect())
+}
+
+/// The plan with its faults much later, earlier and further apart. A shrunk plan's come so early that
+/// all its variations may share a probe which only tells of the system's age.
+fn at_other_times(plan: &Plan) -> impl Iterator<Item = Plan> {
+    const DELAYS_AND_SCALES: [(u64, u64); 8] =
+        [(8, 1000), (16, 1000), (32, 1000), (64, 1000), (0, 30), (0, 250), (0, 4000), (16, 4000)];
+    (0..).zip(DELAYS_AND_SCALES).map(|(number, (seconds, thousandths))| {
+        let mut moved = reroll(plan, number);
+        timeline::scale(&mut moved, thousandths);
+        timeline::insert(&mut moved, Span::ZERO, Span::secs(seconds));
+        moved
+    })
 }
 
 /// The plan, made to go past the other declared bugs.

@@ -142,6 +142,9 @@ pub(crate) struct Io {
     lines_begun_by: [Option<crate::kernel::ProcessId>; 6],
     sdk: sdk::SdkOutput,
     quotations: quotations::Quotations,
+    /// Who has had an answer from which machine that was judged too late to be a sign of life. It
+    /// counts with their next input.
+    old_answers: std::collections::BTreeSet<(Option<u32>, Option<std::net::IpAddr>)>,
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.
@@ -189,6 +192,7 @@ impl Io {
             lines_begun_by: Default::default(),
             sdk: Default::default(),
             quotations: Default::default(),
+            old_answers: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,
             syncs: Slab::default(),

@@ -117,6 +117,8 @@ impl Running<'_> {
             && self.io.quotations.is_quoted_by(self.process().pid, &text)
         {
             Origin::Quoted
+        } else if let Some(prefix) = self.io.quotations.prefix_of_piped(&text) {
+            Origin::Piped { prefix }
         } else {
             Origin::Unknown
         };

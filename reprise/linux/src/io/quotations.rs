@@ -5,7 +5,7 @@
 use super::output::is_named_like_log;
 use super::{Kind, ObjectId};
 use crate::kernel::Running;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Other input than a log's is remembered only if it has one of these.
@@ -16,15 +16,22 @@ const PREFIX_WORDS_MAX: usize = 8;
 const QUOTED_BYTES_MIN: usize = 12;
 const LINE_BYTES_MAX: usize = 1 << 14;
 const LINES_MAX: usize = 1 << 20;
+const PIPED_LINES_MAX: usize = 256;
 
 fn has_sign(text: &[u8]) -> bool {
     SIGNS.iter().any(|it| memchr::memmem::find(text, it.as_bytes()).is_some())
+}
+
+fn mentions_panic(text: &[u8]) -> bool {
+    ["panic", " [running"].iter().any(|it| memchr::memmem::find(text, it.as_bytes()).is_some())
 }
 
 #[derive(Default)]
 pub(super) struct Quotations {
     /// The hash of each line, with the ID of each process that has read it.
     read: BTreeSet<(u64, u32)>,
+    /// The latest lines that came through pipes and mention a panic.
+    piped: VecDeque<String>,
     /// What has been read of each object's present line.
     unfinished: BTreeMap<ObjectId, Vec<u8>>,
 }
@@ -40,8 +47,24 @@ impl Quotations {
                 self.read.insert((xxh3_64(line), pid));
             }
         }
+        if is_pipe {
+            lines.clone().rev().skip(1).for_each(|line| self.note_piped(line));
+        }
         let last = lines.clone().next_back().filter(|it| (1..LINE_BYTES_MAX).contains(&it.len()));
         self.unfinished.extend(last.map(|it| (source, it.into())));
+    }
+
+    fn note_piped(&mut self, line: &[u8]) {
+        if (QUOTED_BYTES_MIN..LINE_BYTES_MAX).contains(&line.len()) && mentions_panic(line) {
+            self.piped.push_front(String::from_utf8_lossy(line).trim().into());
+            self.piped.truncate(PIPED_LINES_MAX);
+        }
+    }
+
+    /// How much a pipeline has put before a line that mentions a panic, if that came through one.
+    pub fn prefix_of_piped(&self, line: &str) -> Option<usize> {
+        (!self.piped.is_empty() && mentions_panic(line.as_bytes())).then_some(())?;
+        self.piped.iter().filter_map(|it| line.find(it)).max()
     }
 
     /// Whether a process with an ID between these has read the line, perhaps without its first words.
@@ -73,7 +96,7 @@ impl Running<'_> {
                 !bytes.contains(&0) && is_named_like_log(&file.path) || has_sign(bytes)
             }
             Kind::Tcp(_) | Kind::Udp(_) => has_sign(bytes),
-            Kind::Channel(_) => !io.quotations.read.is_empty() && !bytes.contains(&0),
+            Kind::Channel(_) => !bytes.contains(&0),
             _ => false,
         };
         if may_be_quoted {

@@ -17,7 +17,7 @@ impl Reply {
     /// Takes further bytes, and says whether they show that a reply has come which is no error.
     /// A short one may be the first piece of an error, so it is judged only once it is over.
     pub fn read(&mut self, bytes: &[u8], now: u64, last_error: &mut Vec<u8>) -> bool {
-        let was_answer = now > self.began_at + REPLY_TAKES && self.end(last_error);
+        let was_answer = self.is_old(now) && self.end(last_error);
         if self.length == 0 {
             self.began_at = now;
         }
@@ -27,12 +27,19 @@ impl Reply {
         was_answer | (count > 0 && self.length == START_BYTES && self.is_answer(last_error))
     }
 
-    /// The same when no more can follow. An old reply is no sign of life, so it waits for input.
-    pub fn end_at(&mut self, now: u64, last_error: &mut Vec<u8>) -> bool {
-        now <= self.began_at + REPLY_TAKES && self.end(last_error)
+    /// PostgreSQL's clients first ask about encryption, which even a server that refuses them answers.
+    pub fn ask(&mut self, request: &[u8], now: u64) {
+        if let [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f | 0x30] = request {
+            (self.length, self.began_at) = (START_BYTES, now);
+        }
     }
 
-    fn end(&mut self, last_error: &mut Vec<u8>) -> bool {
+    pub fn is_old(&self, now: u64) -> bool {
+        now > self.began_at + REPLY_TAKES
+    }
+
+    /// As [`Reply::read`], when no more can follow.
+    pub fn end(&mut self, last_error: &mut Vec<u8>) -> bool {
         let ended = std::mem::take(self);
         ended.length < START_BYTES && ended.is_answer(last_error)
     }
@@ -84,5 +91,14 @@ fn an_error_is_known_however_it_is_cut_into_reads() {
         for size in [1, 5, 99] {
             assert_eq!([answers(error, size), answers(answer, size)], [0, 1], "{error:?}");
         }
+    }
+}
+
+#[test]
+fn postgresqls_word_on_encryption_is_no_answer() {
+    for (request, is_answer) in [(&b"\0\0\0\x08\x04\xd2\x16\x2f"[..], false), (b"has k", true)] {
+        let (mut reply, last) = (Reply::default(), &mut Vec::new());
+        reply.ask(request, 5 * REPLY_TAKES);
+        assert_eq!(reply.read(b"N", 5 * REPLY_TAKES, last) || reply.end(last), is_answer);
     }
 }

@@ -273,7 +273,9 @@ impl Running<'_> {
             self.connection(id).reader = self.own_spawn().map(|it| it.tag);
             let is_answer =
                 !peeks && self.reply(id).is_some_and(|(it, last)| it.read(bytes, now, last));
-            self.report_input_of(id, is_answer);
+            let parties = self.parties(id);
+            let had_answer = self.io.old_answers.remove(&parties);
+            self.report_input_of(id, is_answer || had_answer);
         }
         match result {
             Ok(_) => Ok(()),
@@ -295,6 +297,12 @@ impl Running<'_> {
         Some((&mut connection.reply, &mut io.last_error))
     }
 
+    /// The command that reads a connection, and the machine at its other end.
+    fn parties(&mut self, id: ObjectId) -> (Option<u32>, Option<std::net::IpAddr>) {
+        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+        (self.connection(id).reader, from.map(|it| it.ip()))
+    }
+
     fn report_input_of(&mut self, id: ObjectId, is_answer: bool) {
         let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
         let reader = self.connection(id).reader;
@@ -304,14 +312,21 @@ impl Running<'_> {
     /// Called when an object is written to or closed.
     pub(super) fn end_reply(&mut self, id: ObjectId) {
         let now = self.clock.monotonic;
-        if self.reply(id).is_some_and(|(it, last)| it.end_at(now, last)) {
-            self.report_input_of(id, true);
+        match self.reply(id).map(|(it, last)| (it.is_old(now), it.end(last))) {
+            Some((false, true)) => self.report_input_of(id, true),
+            Some((true, true)) => {
+                let parties = self.parties(id);
+                self.io.old_answers.insert(parties);
+            }
+            _ => {}
         }
     }
 
     pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let socket = self.connection(id).socket;
         self.end_reply(id);
+        let now = self.clock.monotonic;
+        self.connection(id).reply.ask(bytes, now);
         match self.machine().send(socket, bytes) {
             Ok(count) => Ok(count),
             Err(SocketError::WouldBlock) => Err(EAGAIN),

@@ -57,7 +57,8 @@ impl Traces {
         Logged::new((is_over && !self.report.is_empty()).then(|| std::mem::take(&mut self.report))?)
     }
 
-    fn goes_on_with(&self, line: &str) -> bool {
+    /// Whether a line would be the next of an unfinished report.
+    pub fn goes_on_with(&self, line: &str) -> bool {
         let Some(last) = self.report.last().filter(|_| self.report.len() < LINES_MAX) else {
             return false;
         };

@@ -78,7 +78,12 @@ impl Logs {
     /// may be all that shows of a failure, unless an earlier process had an excuse for that.
     pub fn read_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
         let quoted = self.machines[node.index()].quoted.take();
+        // The message of its own report may well name what it has read.
+        let is_in_own_report = quoted.is_none()
+            && (self.machines[node.index()].traces.goes_on_with(line)
+                || self.panic.as_ref().is_some_and(|it| it.nodes == [node]));
         if origin == Origin::Quoted
+            && !is_in_own_report
             && (self.is_in_files || excuses::met_disk_error(world, node, Span::ZERO))
         {
             self.machines[node.index()].quoted = Some(line.into());
@@ -93,9 +98,10 @@ impl Logs {
 
     fn read_own_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
         let may_be_data = self.is_in_files && origin != Origin::Panic;
+        let prefix = if let Origin::Piped { prefix } = origin { prefix } else { 0 };
         let earlier = &self.machines[node.index()].last_lines;
         if self.panic.is_none()
-            && let Some((symptom, line)) = panics::shown_by(earlier, line, may_be_data)
+            && let Some((symptom, line)) = panics::shown_by(earlier, line, may_be_data, prefix)
             && !self.met_disk_error(world, node)
         {
             let summary = format!("{node} panicked: {}", readable_line(line));

@@ -4,12 +4,14 @@ use super::wording::{is_error, shape};
 
 /// The symptom and the first line of a panic, if this line shows one. Where it may be data,
 /// Go's stacks must follow on lines of their own, and Rust's words must be what a logger says.
+/// A pipeline has added the first `prefix` bytes.
 pub fn shown_by<'a>(
     earlier: &'a [String],
     line: &'a str,
     may_be_data: bool,
+    prefix: usize,
 ) -> Option<(String, &'a str)> {
-    let is_said = || !may_be_data || is_message(line);
+    let is_said = || !may_be_data || is_message(line) || is_message(&line[prefix..]);
     let first_line = |it: &str| {
         it.strip_prefix("fatal error: ")
             .map(shape)
@@ -116,7 +118,7 @@ mod tests {
                 ("put job:7 @", false),
             ] {
                 let line = form.replace('@', words);
-                assert_eq!(shown_by(&[], &line, true).is_some(), counts, "{line}");
+                assert_eq!(shown_by(&[], &line, true, 0).is_some(), counts, "{line}");
             }
         }
     }

@@ -268,8 +268,9 @@ impl System for Programs {
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
-        if let Some(visited) = self.pending.borrow().visited.filter(|_| !visit::halts(&seen)) {
-            return if self.is_from_tool { Ok(()) } else { self.visit.observe(visited, seen) };
+        let visited = self.pending.borrow().visited;
+        if let Some(visited) = visited.filter(|_| !visit::halts(&seen)) {
+            return self.observe_during_visit(world, visited, seen);
         }
         let checked = self.check(world, seen);
         self.release_those_who_wait();

@@ -1,0 +1,15 @@
+# exec2-6: an unread table passed among nine
+
+**Found by** the second outside check of executables.
+
+**How it showed.** `app:audit:N` was never read. That showed with eight tables under `app`, and not with nine.
+
+**Cause.** Over eight words in one place were taken for IDs.
+
+**Fix.** A word that is in eight or more keys of the trial run is a table among up to 32 words.
+
+**Left.** Over eight tables with fewer keys are one family: `app:stock:1` looks just like `cart:alice:1`, which need not be read for each user.
+
+**Cost.** Up to 32 users with eight keys each are judged apart too. `may_not_reach` exempts them.
+
+**Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `known_issue_nine_tables_of_few_keys_are_one_family`.
