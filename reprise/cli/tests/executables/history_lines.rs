@@ -150,8 +150,9 @@ fn a_childs_unfinished_line_is_not_completed_by_its_parent() {
 
 #[test]
 fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
-    let write = |key| format!("echo history: 1 write {key} v; echo history: 1 ok; sleep 0.1; ");
-    let read = |key| format!("echo history: 1 read {key}; echo history: 1 ok v; ");
+    let write =
+        |key: &str| format!("echo history: 1 write {key} v; echo history: 1 ok; sleep 0.1; ");
+    let read = |key: &str| format!("echo history: 1 read {key}; echo history: 1 ok v; ");
     let hunt = |script: String, status| {
         let workdir = system(&format!("n=$((n+1)); {script}{READ}"), "");
         run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string()
