@@ -150,8 +150,9 @@ fn a_childs_unfinished_line_is_not_completed_by_its_parent() {
 
 #[test]
 fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
-    let write = |key| format!("echo history: 1 write {key} v; echo history: 1 ok; sleep 0.1; ");
-    let read = |key| format!("echo history: 1 read {key}; echo history: 1 ok v; ");
+    let write =
+        |key: &str| format!("echo history: 1 write {key} v; echo history: 1 ok; sleep 0.1; ");
+    let read = |key: &str| format!("echo history: 1 read {key}; echo history: 1 ok v; ");
     let hunt = |script: String, status| {
         let workdir = system(&format!("n=$((n+1)); {script}{READ}"), "");
         run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string()
@@ -166,4 +167,8 @@ fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
     hunt(shared + &read("app:audit:1"), 0);
     let part = write("order:$n") + &write("order:$n:state") + &read("order:1:state");
     assert!(hunt(part, 2).contains("`order*`"));
+
+    hunt(write("order:Q${n}Z") + &write("order:QZZ") + &read("order:Q1Z"), 0);
+    let tables = ('g'..='o').map(|it| format!("app:{it}:1")).map(|it| write(&it) + &read(&it));
+    assert!(hunt(String::from_iter(tables) + &write("app:audit:$n"), 2).contains("`app*audit*`"));
 }
