@@ -67,7 +67,7 @@ pub fn die_spinning() -> ! {
 #[cold]
 #[inline(never)]
 pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
-    if matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal | Cause::Blocked) {
+    if matches!(cause, Cause::Leak(_) | Cause::Exit | Cause::Signal) {
         leave_dead_code();
     }
     // The watchdog stays on, in case walking a damaged stack never ends.
