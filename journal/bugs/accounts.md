@@ -96,3 +96,4 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | The gate, `verify` and stories | tg-1, 3 and 6 to 8 | tg-4, and part of tg-2 and 5 |
 | The fixes of floods and stamps | tflood-1 to 5 | |
 | The fixes of `--ignore` and `verify` | ti-1, 3 to 5, 7 and 9 | ti-2 only warns. ti-6. ti-8 is a recorded cost. |
+| The farm's record of requests, again | tfleet-1 to 10 | |
