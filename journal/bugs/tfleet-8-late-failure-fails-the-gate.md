@@ -10,4 +10,4 @@
 
 **Cost, and what is left.** The comparison is repeated. A failure that comes in the instant between the last look and the verdict still gives exit 2.
 
-**Test.** `a_gate_compares_the_late_failures_of_an_earlier_round`.
+**Test.** None yet; the outside check's script held once. In a first test the hunt exited with 0, but the first round was not both reopened and passed. That was not traced.

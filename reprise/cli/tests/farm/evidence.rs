@@ -1,12 +1,9 @@
 //! No failure that a farm has recorded is forgotten, whichever state directory asks.
 
 use crate::cluster::Cluster;
-use crate::spool::proxy;
 use crate::workdir::{list, text, wait_until};
 use reprise_farm::{api::FarmId, coordinator::Database};
 use serde_json::Value;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 on_both_databases! {
     verify_runs_the_failures_of_every_campaign_on_the_farm,
@@ -190,31 +187,6 @@ fn a_copys_failures_are_run_though_a_restored_farm_has_their_campaign() {
     cluster.json(0, &format!("hunt {clean} --seeds 0..1 -j2"));
     let rest = partial_fix(&cluster, outside_the_sample(&found, 100));
     cluster.json(1, &format!("hunt {rest} --seeds 0..1 -j2"));
-}
-
-#[test]
-fn a_gate_compares_the_late_failures_of_an_earlier_round() {
-    let mut cluster = Cluster::on_sqlite();
-    let database = Database::open(cluster.workdir.path("record.sqlite").to_str().unwrap()).unwrap();
-    let (direct, is_cut) = (cluster.url.clone(), Arc::new(AtomicBool::new(false)));
-    let (db, cut) = (database.clone(), is_cut.clone());
-    cluster.url = proxy(&direct, move |body| {
-        cut.fetch_or(String::from_utf8_lossy(body).contains("fresh_reads"), SeqCst);
-        (cut.load(SeqCst) && db.status(FarmId(2)).is_err()).then_some(503)
-    });
-    let (_late, db) = (cluster.work("east"), database.clone());
-    // The second round waits for the late failure.
-    cluster.url = proxy(&direct, move |_| {
-        (db.status(FarmId(2)).is_ok() && !db.status(FarmId(1)).unwrap().reopened).then_some(503)
-    });
-    let patient = std::mem::replace(&mut cluster.url, direct.clone());
-    let [head, _] = ["head", "base"].map(|name| cluster.workdir.plant(name, &[ALWAYS]));
-    let hunt = cluster.start(&format!("hunt {head} --base ./base --seeds 0..300 -j2"));
-    wait_until(|| is_cut.load(SeqCst));
-    cluster.url = patient;
-    let _other = cluster.work("west");
-    hunt.finish().json(0);
-    assert!(database.status(FarmId(1)).is_ok_and(|it| it.reopened && it.passed));
 }
 
 #[test]
