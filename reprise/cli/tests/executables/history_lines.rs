@@ -170,5 +170,6 @@ fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
 
     hunt(write("order:Q${n}Z") + &write("order:QZZ") + &read("order:Q1Z"), 0);
     let tables = ('g'..='o').map(|it| format!("app:{it}:1")).map(|it| write(&it) + &read(&it));
-    assert!(hunt(String::from_iter(tables) + &write("app:audit:$n"), 2).contains("`app*audit*`"));
+    let audits = (0..8).map(|it| write(&format!("app:audit:{it}")));
+    assert!(hunt(tables.chain(audits).collect(), 2).contains("`app*audit*`"));
 }
