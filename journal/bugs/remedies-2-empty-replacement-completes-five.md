@@ -26,7 +26,7 @@ For the second: every disk in a quorum of five promises its era before the START
 | A power cut, and two disks lost in their places | It serves: every machine is present. |
 | A `recover` names the replacement, and is cut short | The five may go on with no second order. The second rule keeps the old machine's data. |
 | The new machine has an **old copy** of the intact directory | **Still open.** It looks just like a directory that has moved, which must serve. The second rule keeps the write. |
-| In that case, the intact node restarts between hearing of the START and setting its data aside | **Still open.** Its promise has risen, and the doubt was only in memory. Saving it needs a new format. |
+| In that case, the intact node restarts between hearing of the START and setting its data aside | The doubt was only in memory. [Fixed later](five-1-missed-start-is-forgotten.md), with no new format. |
 
 ## Cost
 With fewer than three voters, a new machine needs `recover`. So does a lost disk that held the node's `place` file.

@@ -99,6 +99,10 @@ impl Epoch {
     pub(crate) fn first_of_next_era(self) -> Epoch {
         Epoch { counter: (self.counter | u64::from(u32::MAX)) + 1, ..self }
     }
+
+    pub(crate) fn era(self) -> u64 {
+        self.counter >> u32::BITS
+    }
 }
 
 impl fmt::Debug for Epoch {

@@ -82,10 +82,12 @@ impl Protocol {
         }
     }
 
-    /// Whether this disk has served, and its log ends before an era that began without it.
+    /// Whether this disk has served, and its log ends before an era that began without it. Five
+    /// nodes pass through two eras together, so a promise that skips one shows that too, whatever caused it.
     fn was_left_out_of_five(&self) -> bool {
         let store = &self.store;
-        self.missed_start.is_some_and(|it| it >= store.log.last().epoch.first_of_next_era())
+        let missed = self.missed_start.max(store.log.skipped_to());
+        missed.is_some_and(|it| it >= store.log.last().epoch.first_of_next_era())
             && !store.log.is_blank()
             && !store.is_backup()
             && store.has_had_clients()

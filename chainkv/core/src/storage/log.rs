@@ -55,9 +55,18 @@ struct Contents {
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
     roster: Roster,
+    /// The last promise that skipped an era, and where the log ended then. A snapshot ends its use.
+    skip: Option<(Epoch, Position)>,
 }
 
 impl Contents {
+    fn note_skip(&mut self, promised: Epoch) {
+        let has_entries = !self.blank && self.last.index > 0;
+        if has_entries && promised.era() > self.promised.era() + 1 {
+            self.skip = Some((promised, self.last));
+        }
+    }
+
     fn position(&self, index: u64) -> Option<Position> {
         let start = self.starts.iter().rev().find(|start| start.index <= index);
         let epoch = start.unwrap_or(&self.base).epoch;
@@ -91,6 +100,7 @@ impl Contents {
 
     fn restart_after(&mut self, snapshot: Position) {
         (self.base, self.last) = (snapshot, snapshot);
+        self.skip = None;
         self.starts.clear();
         self.unapplied.clear();
     }
@@ -108,6 +118,7 @@ impl Contents {
         if batch.entries.iter().skip(saved).any(is_unknown) {
             return Err(version::unreadable("the log holds a command of a later format"));
         }
+        self.note_skip(batch.promised);
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
@@ -354,8 +365,19 @@ impl Log {
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
         assert!(epoch > self.contents.promised, "a promise only rises");
+        self.contents.note_skip(epoch);
         self.contents.promised = epoch;
         self.dirty = true;
+    }
+
+    /// The last promise that skipped an era. The batches show that, so it is as durable as the promise.
+    pub(crate) fn skipped_to(&self) -> Option<Epoch> {
+        self.contents.skip.map(|(promised, _)| promised)
+    }
+
+    /// Whether the log still ends where it did then, so that a boot must find those batches.
+    pub(super) fn ends_at_skip(&self) -> bool {
+        self.contents.skip.is_some_and(|(_, last)| last == self.last())
     }
 
     pub(crate) fn set_lineage(&mut self, lineage: Lineage) {

@@ -129,6 +129,18 @@ fn a_machine_that_missed_ten_recoveries_notes_the_same_ones_as_the_others() {
     assert_eq!(noted(4).unwrap(), noted(0).unwrap());
 }
 
+#[test]
+#[should_panic(expected = "the note keeps the node from starting")]
+fn known_issue_a_node_with_a_damaged_note_of_its_lineage_starts() {
+    let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
+    fs::write(folder.path().join("0.toml.served"), [0; 17]).unwrap();
+    let mut node = Process(serve(folder.path(), "orders", 0, port).spawn().unwrap());
+    let answers = || !field(port, "wait").is_empty();
+    eventually("it answers or exits", || answers() || node.0.try_wait().unwrap().is_some());
+    let code = node.0.try_wait().unwrap().and_then(|it| it.code());
+    assert_ne!(code, Some(2), "the note keeps the node from starting");
+}
+
 /// The three that hang could form a chain of their own when they resume.
 #[test]
 fn two_empty_disks_and_an_image_do_not_replace_three_voters() {

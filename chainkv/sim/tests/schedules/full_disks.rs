@@ -48,6 +48,26 @@ fn a_node_deletes_its_outdated_data_to_make_room() {
     assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (vec![], "0"));
 }
 
+/// Nothing tells this disk from an intact one that five went on without, so it keeps its data.
+#[test]
+#[should_panic(expected = "its old data leaves no room")]
+fn known_issue_a_disk_from_before_a_power_cut_makes_room_and_rejoins() {
+    let mut lab = Lab::founded(1);
+    write(&mut lab, KEYS, "a");
+    let image = lab.disk(4);
+    lab.kill(&ALL);
+    lab.start(&ALL);
+    lab.await_chain(&ALL);
+    write(&mut lab, 20, "b");
+    lab.put_disk(4, &image);
+    lab.await_chain(&[0, 1, 2, 3]);
+    lab.leave_room(4, 25);
+    lab.start(&[4]);
+    lab.wait(Span::secs(30));
+    assert!(!lab.field(4, "wait").starts_with("full_disk"), "its old data leaves no room");
+    assert_nothing_is_lost(&mut lab);
+}
+
 #[test]
 fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     let mut lab = with_outdated_node();

@@ -271,6 +271,45 @@ fn an_intact_replica_that_five_went_on_without_keeps_its_write_and_rejoins() {
     }
 }
 
+/// Five have gone on without the intact machine, so far that it needs a snapshot.
+fn with_the_intact_machine_left_behind(fillers: usize) -> Lab {
+    let mut lab = with_the_intact_machine_off(true, fillers);
+    lab.await_chain(&[0, 1, 2, 3, NEW]);
+    (0..fillers + 60).for_each(|_| lab.set(2, "filler", &"w".repeat(300)));
+    lab
+}
+
+#[test]
+fn an_intact_replica_that_is_sealed_before_any_heartbeat_keeps_its_write() {
+    let mut lab = with_the_intact_machine_left_behind(0);
+    lab.kill(&[NEW]);
+    lab.split(&[&ALL]);
+    lab.lose(|_, to, kind| to == OLD && kind != "seal");
+    lab.start(&[OLD]);
+    let promised = lab.field(OLD, "promised");
+    lab.until(|lab| lab.field(OLD, "promised") != promised);
+    lab.lose(|_, _, _| false);
+    lab.await_chain(&ALL);
+    assert_eq!(read_superseded(&lab, OLD), "acknowledged");
+}
+
+#[test]
+fn an_intact_replica_that_restarts_after_hearing_of_the_five_keeps_its_write() {
+    for fillers in [0, 30] {
+        let mut lab = with_the_intact_machine_left_behind(fillers);
+        lab.kill(&[0, 1, 2, 3, NEW]);
+        lab.split(&[&ALL]);
+        lab.start(&ALL);
+        for _ in 0..3 {
+            lab.wait(Span::secs(10));
+            lab.start(&[OLD]);
+        }
+        lab.recover(&[2, 0, 1, 3, OLD]);
+        lab.await_chain(&ALL);
+        assert_eq!(read_superseded(&lab, OLD), "acknowledged", "with {fillers} fillers");
+    }
+}
+
 /// Three nodes have two machines, of which either may stand for them, and any disk may be emptied.
 #[test]
 fn no_order_of_wipes_and_replacements_loses_a_count() {
