@@ -97,3 +97,5 @@ A fixed bug has a file here that begins with its ID, or is named in one. Those t
 | The fixes of floods and stamps | tflood-1 to 5 | |
 | The fixes of `--ignore` and `verify` | ti-1, 3 to 5, 7 and 9 | ti-2 only warns. ti-6. ti-8 is a recorded cost. |
 | The farm's record of requests, again | tfleet-1 to 10 | |
+| The second fixes of executables | exec2-1 to 5 and 7 | Part of exec2-6 |
+| The second fixes of quorums | five-1 | five-2 and 3, which those fixes brought |
