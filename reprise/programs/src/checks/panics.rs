@@ -17,7 +17,7 @@ pub fn shown_by<'a>(
             .map(shape)
             .or_else(|| panic_symptom(it).filter(|_| may_be_data))
     };
-    before_stacks(earlier, line, first_line).or_else(|| {
+    before_stacks(earlier, &line[prefix..], first_line).or_else(|| {
         let is_enough = !may_be_data || reprise_linux::is_rust_panic(line);
         let symptom = is_enough.then(|| panic_symptom(line)).flatten();
         let symptom = symptom.or_else(|| recovered_panic_symptom(earlier, line));
