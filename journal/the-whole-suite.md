@@ -5,7 +5,7 @@ It had never run as one command. These tests failed, in its pieces or as a whole
 | Test | Cause | Outcome |
 |---|---|---|
 | `nodes_that_cannot_merge_are_mended_before_their_logs_lack_room` | [A bug of the store](bugs/mended-node-joins-with-a-full-disk.md) | Fixed |
-| `a_leak_or_a_crash_outside_the_handlers_is_a_finding_too` | [A fix](bugs/replay-7-dead-code-is-blamed.md) made hunts stall on a dead node's deadlock. | That part was undone. |
+| `a_leak_or_a_crash_outside_the_handlers_is_a_finding_too` | [A fix](bugs/replay-7-dead-code-is-blamed.md) made hunts stall on a dead node's deadlock. The test also demanded blame for a destructor that reads the clock, which is replay-12. | That part of the fix was undone. The test now demands a pass for that destructor. |
 | `a_crash_has_the_probes_that_its_handler_reached_after_its_process_had_ended` | It relied on a dead node's abort being a finding. | It makes a bad access instead. |
 | Five tests of the rack | Their client timed a command from its sending, though the `READMODE` before it [may now wait](bugs/local-command-succeeds-after-unknown.md). The promise counts from the previous reply. | Each of the two is timed. A second reader notes that the client accepts `UNAVAILABLE` for any `READMODE`. |
 | `a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing` | The new test dropped a worker that held a lease. | Mended |

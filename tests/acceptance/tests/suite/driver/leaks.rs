@@ -81,20 +81,18 @@ fn a_leak_or_a_crash_outside_the_handlers_is_a_finding_too() {
             }
         };
         together(["in_boot", "in_drop", "in_setup", "in_finish", "in_stats"], |place| {
-            if place == "in_drop" {
-                // No real process runs its node's destructor.
-                t.file("drop.toml", "settings = { panic = 1, in_drop = 1 }");
-                let build = t.build(Build::Clean);
-                t.reprise(
-                    0,
-                    format!("hunt {build} --profile=drop.toml --seeds=0..4 -j2 --state=drop"),
-                );
-            } else {
-                assert_found("panic", place, "crash", "0..4");
+            for (mistake, kind) in [("panic", "crash"), ("instant", "nondeterminism")] {
+                if place == "in_drop" {
+                    // No real process runs its node's destructor.
+                    t.file("drop.toml", format!("settings = {{ {mistake} = 1, in_drop = 1 }}"));
+                    let words = format!("hunt {} --profile=drop.toml", t.build(Build::Clean));
+                    t.reprise(0, format!("{words} --seeds=0..4 -j2 --state=drop"));
+                } else {
+                    assert_found(mistake, place, kind, "0..4");
+                }
             }
             assert_found("segfault", place, "crash", "0..4");
             assert_found("deadlock", place, "hang", "0..4");
-            assert_found("instant", place, "nondeterminism", "0..4");
         });
         assert_found("stack_address", "in_boot", "nondeterminism", "0..4");
         assert_found("stack_address", "in_stats", "nondeterminism", "0..4");
