@@ -14,6 +14,22 @@ pub struct Client {
     /// How long it waits for a reply before it gives up on the connection.
     pub timeout: Duration,
     pub connection: Option<Connection>,
+    pub session: Session,
+}
+
+/// What the replies so far say of the connection.
+pub struct Session {
+    mode: Mode,
+    /// Only after `UNKNOWN` may `READMODE` wait for a chain, and fail.
+    is_in_doubt: bool,
+}
+
+impl Session {
+    pub const NEW: Session = Session { mode: Mode::Auto, is_in_doubt: false };
+}
+
+fn has_code(reply: &Option<Reply>, code: &str) -> bool {
+    matches!(reply, Some(Reply::Error(text)) if text.starts_with(code))
 }
 
 impl Client {
@@ -21,6 +37,7 @@ impl Client {
     pub fn connect(&mut self) -> bool {
         if self.connection.is_none() {
             self.connection = Connection::open(self.address, self.timeout).ok();
+            self.session = Session::NEW;
         }
         self.connection.is_some()
     }
@@ -31,11 +48,17 @@ impl Client {
         let mut pipeline = vec![words(&format!("READMODE {mode:?}"))];
         pipeline.extend(commands.iter().flat_map(|line| requests(line)));
         let sent = self.clock.micros();
-        self.connection.take_if(|it| it.send(&pipeline).and_then(|()| it.receive()).is_err());
-        let (client, node) = (self.number, self.node);
+        let ask = |it: &mut Connection| it.send(&pipeline).and_then(|()| it.receive()).ok();
+        let answer = self.connection.as_mut().and_then(ask);
+        self.connection.take_if(|_| answer.is_none());
+        if !(self.session.is_in_doubt && has_code(&answer, "UNAVAILABLE")) {
+            self.session = Session { mode, is_in_doubt: false };
+        }
+        let (client, node, mode) = (self.number, self.node, self.session.mode);
         let finish = |line: &String| {
             let reply = self.connection.as_mut().and_then(|it| receive(it, line).ok());
             self.connection.take_if(|_| reply.is_none());
+            self.session.is_in_doubt |= has_code(&reply, "UNKNOWN");
             let (words, ended) = (words(line), self.clock.micros());
             Operation { client, node, mode, words, sent, ended, reply }
         };

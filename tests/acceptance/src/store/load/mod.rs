@@ -177,7 +177,8 @@ pub fn read_back(cluster: &mut Cluster, clock: Clock, record: &mut Vec<Operation
 
 fn client(number: usize, addresses: &[SocketAddr], clock: Clock, timeout: Duration) -> Client {
     let node = number % NODES;
-    Client { number, node, address: addresses[node], clock, timeout, connection: None }
+    let (address, session) = (addresses[node], client::Session::NEW);
+    Client { number, node, address, clock, timeout, connection: None, session }
 }
 
 /// One try at a command that is harmless to repeat.
