@@ -15,6 +15,7 @@ mod grouping;
 mod leaks;
 mod mutants;
 mod packages;
+mod pinned_systems;
 mod pinned_zoo;
 mod release;
 mod search_cost;
@@ -54,6 +55,8 @@ enum Command {
     Mutants(mutants::Args),
     /// Check that the packaged crates compile from their own files
     Packages,
+    /// Make a source tree with today's tester, and the systems that the benchmarks' bugs were written for
+    PinnedSystems(pinned_systems::Args),
     /// Make an archive of the programs, for machines that have no Rust
     Release(release::Args),
     /// Follow the tutorial, and check that it works
@@ -75,6 +78,7 @@ fn main() -> anyhow::Result<()> {
         Command::Leaks(args) => leaks::run(&args),
         Command::Mutants(args) => mutants::run(&args),
         Command::Packages => packages::run(),
+        Command::PinnedSystems(args) => pinned_systems::run(&args),
         Command::Release(args) => release::run(&args),
         Command::Tutorial(args) => tutorial::run(&args),
     }

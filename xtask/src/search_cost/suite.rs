@@ -2,6 +2,7 @@
 
 use super::{CLEAN, compile};
 use crate::driver::{self, Driver};
+use crate::pinned_systems::{self, SYSTEMS};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
@@ -11,13 +12,12 @@ pub struct Args {
     /// The folder for the builds, each named SYSTEM.BUG
     #[arg(long, value_name = "DIR")]
     into: PathBuf,
-    /// A file with the path of a patch on each line. The tree's own copy is taken, if it has one,
-    /// or else the one in a `baseline` folder beside the patch
+    /// A file with the path of a patch on each line. The tree's own copy is taken, if it has one
     #[arg(long, value_name = "FILE", default_value = "zoo/benchmark/tuning/bugs.txt")]
     bugs: PathBuf,
-    /// The source tree to compile
-    #[arg(long, value_name = "DIR", default_value = ".")]
-    tree: PathBuf,
+    /// The source tree to compile [default: the one that `cargo xtask pinned-systems` makes]
+    #[arg(long, value_name = "DIR")]
+    tree: Option<PathBuf>,
     /// How many builds are compiled at once
     #[arg(long, value_name = "N", default_value_t = 2)]
     jobs: usize,
@@ -26,19 +26,18 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let driver = Driver { directory: args.tree.clone(), ..args.driver.get()? };
+    let tree = args.tree.clone().map_or_else(pinned_systems::make, Ok)?;
+    let driver = Driver { directory: tree.clone(), ..args.driver.get()? };
     let list = std::fs::read_to_string(&args.bugs).context("--bugs")?;
     let mut builds = std::collections::BTreeMap::new();
     for patch in list.lines().map(Path::new) {
-        let example =
-            ["raft", "omnipaxos"].into_iter().find(|&it| patch.iter().any(|part| part == it));
-        let package = example.map_or("chainkv-sim".into(), |it| format!("{it}-example"));
-        let (system, bug) = (example.unwrap_or("chainkv"), patch.file_stem().unwrap_or_default());
-        let baseline = patch.with_file_name("baseline").join(patch.file_name().unwrap_or_default());
-        let copies = [args.tree.join(patch), baseline];
-        let patch = copies.into_iter().find(|copy| copy.exists()).unwrap_or(patch.into());
-        builds.insert(format!("{system}.{CLEAN}"), (package.clone(), None));
-        builds.insert(format!("{system}.{}", bug.display()), (package, Some(patch)));
+        // The bugs at the top of the zoo are the store's, and their paths name no system.
+        let is_named = |(system, _): &(&str, &str)| patch.iter().any(|part| part == *system);
+        let (system, package) = SYSTEMS.into_iter().find(is_named).unwrap_or(SYSTEMS[0]);
+        let bug = patch.file_stem().unwrap_or_default().display();
+        let patch = Some(tree.join(patch)).filter(|copy| copy.exists()).unwrap_or(patch.into());
+        builds.insert(format!("{system}.{CLEAN}"), (package, None));
+        builds.insert(format!("{system}.{bug}"), (package, Some(patch)));
     }
     let queue = Mutex::new(builds);
     let work = || loop {
@@ -46,7 +45,7 @@ pub fn run(args: &Args) -> Result<()> {
         else {
             return anyhow::Ok(());
         };
-        compile(&driver, patch.iter(), &["--package".into(), package], &args.into.join(name))?;
+        compile(&driver, patch.iter(), &[format!("--package={package}")], &args.into.join(name))?;
     };
     std::fs::create_dir_all(&args.into)?;
     std::thread::scope(|scope| {

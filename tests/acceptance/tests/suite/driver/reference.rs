@@ -165,19 +165,3 @@ fn the_tester_knows_nothing_of_the_store_and_this_suite_links_neither() {
         t.start_reprise("-C \"$ROOT\"", "zoo --apply-only").answer(0);
     });
 }
-
-#[test]
-fn every_patch_of_the_benchmark_applies() {
-    isolated(|t| {
-        for half in ["tuning", "held-out"] {
-            for system in ["chainkv", "omnipaxos", "raft"] {
-                let words = format!("zoo --apply-only --dir zoo/benchmark/{half}/{system}");
-                let (status, answer) = t.start_reprise("-C \"$ROOT\"", words).outcome();
-                assert!(answer["error"].is_null(), "{answer}");
-                // The whole answer would give away the names of the held-out bugs.
-                let broken = answer["bugs"].list().iter().filter(|bug| bug["ok"] != true);
-                assert_eq!(status, 0, "{:?}", Vec::from_iter(broken));
-            }
-        }
-    });
-}
