@@ -15,7 +15,7 @@ use reprise_host::{NodeId, WallTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Nodes ignore messages of any other version.
-pub const WIRE_VERSION: u8 = 11;
+pub const WIRE_VERSION: u8 = 12;
 
 /// One message. Any may be lost, late or repeated, so each is either resent or safe to forget.
 ///

@@ -1,10 +1,11 @@
 //! Reads the data directories and backups that earlier versions wrote, so that the store itself
-//! knows only the present format.
+//! knows only the present engine and frames.
 //!
 //! | Data | What becomes of it |
 //! |---|---|
 //! | Format 1 | It does not say which history it holds. An operator picks one [`OldReplica`], and converts it. |
 //! | Format 2 | [`upgrade`] rewrites its checkpoint in place, and any log files left from format 1. A backup is converted as it is restored. |
+//! | Formats 3 and 4 | The store reads them as they are; see `storage/format_4.rs` in `chainkv-core`. |
 
 mod layouts;
 mod log;

@@ -64,7 +64,8 @@ fn rewrite_all(
             segment => segment?,
         };
         if segment.is_of_format_1() {
-            rewrite(&**disk, &segment, SegmentFormat::keyed(number, [random(), random()]))?;
+            let format = SegmentFormat::keyed_for_format_2(number, [random(), random()]);
+            rewrite(&**disk, &segment, format)?;
         }
     }
     // The checkpoint goes last, since it is the sign that work is left.

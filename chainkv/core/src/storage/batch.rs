@@ -1,5 +1,6 @@
 //! What the log is written in: batches, each of which fills one frame of a segment.
 
+use super::format_4;
 use super::segment_format::SegmentFormat;
 use crate::{Entry, Epoch, Lineage, Position, Roster, codec};
 use alloc::vec::Vec;
@@ -43,10 +44,13 @@ impl<'a> ReadBatch<'a> {
     /// The batch at the front of `bytes`, which were read from this place, and its size.
     pub fn decode(bytes: &'a [u8], format: &SegmentFormat, offset: u64) -> Option<(Self, usize)> {
         let (body, size) = format.body(bytes, offset)?;
-        Some((Batch::from_body(body)?, size))
+        Some((Batch::from_body(body, format)?, size))
     }
 
-    pub(super) fn from_body(mut body: &'a [u8]) -> Option<Self> {
+    pub(super) fn from_body(mut body: &'a [u8], format: &SegmentFormat) -> Option<Self> {
+        if !format.is_current() {
+            return format_4::batch(body);
+        }
         let (((number, promised), lineage), ((blank, after), entries)) = codec::take(&mut body)?;
         let roster = if body.is_empty() { None } else { Some(codec::decode(body)?) };
         Some(Batch { number, promised, lineage, blank, after, entries, roster })

@@ -13,6 +13,7 @@ mod count;
 mod damage;
 mod directory;
 mod duplicate;
+mod format_4;
 mod free_space;
 mod import;
 mod incoming;

@@ -9,7 +9,7 @@
 //! value must never pass for one. The signature is therefore made with the segment's random key. It
 //! covers the frame's place too, so a batch that was written to the wrong place does not pass.
 
-use super::version;
+use super::{format_4, version};
 use crate::engine::StorageError;
 use alloc::format;
 use alloc::string::String;
@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Every version keeps the header's length, magic, version and checksum as they are.
 const MAGIC: [u8; 4] = *b"\xc7kvL";
 /// The format in which the layout of segments last changed.
-const VERSION: u32 = 2;
+const VERSION: u32 = 5;
 pub(super) const HEADER_BYTES: usize = 32;
 pub(super) const MARKER: [u8; 4] = *b"\xc7kv1";
 /// What comes before a frame's body, without and with the signature.
@@ -31,6 +31,7 @@ const SIGNED_BYTES: usize = 24;
 #[derive(Clone, Copy)]
 pub struct SegmentFormat {
     pub(super) number: u64,
+    version: u32,
     key: [u64; 2],
 }
 
@@ -49,7 +50,17 @@ pub(super) enum Remainder {
 impl SegmentFormat {
     /// For a new segment. `key` must be secret.
     pub fn keyed(number: u64, key: [u64; 2]) -> SegmentFormat {
-        SegmentFormat { number, key }
+        SegmentFormat { number, version: VERSION, key }
+    }
+
+    /// The same, for batches in the layout of formats 2 to 4.
+    pub fn keyed_for_format_2(number: u64, key: [u64; 2]) -> SegmentFormat {
+        SegmentFormat { number, version: format_4::SEGMENT_VERSION, key }
+    }
+
+    /// Whether its batches have the layout that this program writes.
+    pub(super) fn is_current(&self) -> bool {
+        self.version == VERSION
     }
 
     /// The format that a segment's header names, or `None` if it has no sound header.
@@ -60,7 +71,9 @@ impl SegmentFormat {
             return Ok(None);
         }
         match u32::from_le_bytes(field(header, 4)) {
-            VERSION => Ok(Some(SegmentFormat::keyed(number, [word(8), word(16)]))),
+            version @ (VERSION | format_4::SEGMENT_VERSION) => {
+                Ok(Some(SegmentFormat { number, version, key: [word(8), word(16)] }))
+            }
             other => Err(version::unknown(&segment_name(number), other)),
         }
     }
@@ -68,7 +81,7 @@ impl SegmentFormat {
     /// What the segment begins with.
     pub fn header(&self) -> Vec<u8> {
         let key = self.key.map(u64::to_le_bytes);
-        let mut header = [&MAGIC[..], &VERSION.to_le_bytes(), key.as_flattened()].concat();
+        let mut header = [&MAGIC[..], &self.version.to_le_bytes(), key.as_flattened()].concat();
         header.extend(xxh3_64_with_seed(&header, self.number).to_le_bytes());
         header
     }

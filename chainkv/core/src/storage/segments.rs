@@ -86,7 +86,7 @@ impl Segments {
             let (mut end, mut unmarked) = (format.first_offset(), Vec::new());
             while end < bytes.len() {
                 if let Some((body, size)) = format.body(&bytes[end..], end as u64) {
-                    let batch = Batch::from_body(body).ok_or_else(unknown)?;
+                    let batch = Batch::from_body(body, &format).ok_or_else(unknown)?;
                     let (after, offset) = (batch.after, end as u64);
                     if replay(batch)? == Follows::Snapshot {
                         log.forget_batches();
@@ -120,7 +120,8 @@ impl Segments {
             }
             log.segments.push_back(Segment { format, size: end as u64 });
             log.bytes += end as u64;
-            log.open = Some(file);
+            // A segment has batches of only one layout.
+            log.open = format.is_current().then_some(file);
         }
         Ok(log)
     }

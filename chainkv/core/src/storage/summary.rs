@@ -1,7 +1,7 @@
 //! What a checkpoint holds besides keys.
 
 use super::directory::STATE;
-use super::version;
+use super::{format_4, version};
 use crate::codec::layout;
 use crate::engine::StorageError;
 use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
@@ -10,7 +10,7 @@ use alloc::vec::Vec;
 use reprise_host::NodeId;
 
 /// The format in which the layout of checkpoints last changed.
-const VERSION: u32 = 3;
+const VERSION: u32 = 5;
 
 /// The replicated state other than keys. It is the same on every replica at the same position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -54,16 +54,15 @@ layout!(struct Lane { sequence, replies, has_long_replies });
 /// Whose data a directory holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Owner {
-    version: u32,
     cluster: u64,
     node: NodeId,
 }
 
-layout!(struct Owner { version, cluster, node });
+layout!(struct Owner { cluster, node });
 
 impl Owner {
     pub(super) fn of(config: &Config) -> Owner {
-        Owner { version: VERSION, cluster: config.cluster, node: config.node }
+        Owner { cluster: config.cluster, node: config.node }
     }
 }
 
@@ -105,6 +104,7 @@ impl Summary {
     /// The bytes that the engine keeps.
     pub(super) fn encode(&self, owner: Owner) -> Vec<u8> {
         let mut bytes = Vec::new();
+        codec::encode(&VERSION, &mut bytes);
         codec::encode(&owner, &mut bytes);
         codec::encode(self, &mut bytes);
         bytes
@@ -112,14 +112,15 @@ impl Summary {
 
     pub(super) fn decode(mut bytes: &[u8], expected: Owner) -> Result<Summary, StorageError> {
         // Every format puts its version first.
-        match codec::take(&mut { bytes }) {
+        let decode = match codec::take(&mut bytes) {
             None | Some(0) => return Err(unreadable()),
-            Some(VERSION) => {}
+            Some(VERSION) => codec::decode,
+            Some(format_4::SUMMARY_VERSION) => format_4::summary,
             Some(other) => return Err(version::unknown(STATE, other)),
-        }
+        };
         let owner: Owner = codec::take(&mut bytes).ok_or_else(unreadable)?;
         if owner != expected {
-            let name = |Owner { cluster, node, .. }| format!("node {node} of cluster {cluster:#x}");
+            let name = |Owner { cluster, node }| format!("node {node} of cluster {cluster:#x}");
             return Err(StorageError::Foreign(format!(
                 "the data directory belongs to {}, but this is {}; check the configuration",
                 name(owner),
@@ -127,8 +128,7 @@ impl Summary {
             )));
         }
         // The engine has verified these bytes, so they are not damaged.
-        codec::decode(bytes)
-            .ok_or_else(|| version::unreadable("the checkpoint has an unknown layout"))
+        decode(bytes).ok_or_else(|| version::unreadable("the checkpoint has an unknown layout"))
     }
 }
 

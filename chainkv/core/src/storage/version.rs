@@ -1,11 +1,12 @@
 //! The version of the disk's format.
 //!
-//! The checkpoint and each segment name the format in which their layout last changed. This crate reads
-//! only those layouts, and refuses any other before anything is changed.
+//! The checkpoint and each segment name the format in which their layout last changed. A layout that
+//! this program does not know is refused before anything is changed.
 //! To change what is stored, or what an entry does:
 //!
 //! 1. Raise [`DISK_VERSION`], unless it has been raised since the last release.
-//! 2. Give `chainkv/old-formats` a decoder for the old bytes. Backups hold them for good.
+//! 2. Keep a decoder for the old bytes, since backups hold them for good. `format_4.rs` converts
+//!    summaries and batches as they are read. `chainkv/old-formats` rewrites whole directories.
 //! 3. Let a new meaning begin at a new kind of entry or command. Replicas replay their logs from
 //!    different checkpoints, so one that began at boot would make them differ.
 //! 4. Add a directory that the last release wrote to `chainkv/server/tests/fixtures`.
@@ -15,7 +16,7 @@ use crate::{Lineage, Position};
 use alloc::format;
 
 /// The format that this program writes.
-pub const DISK_VERSION: u32 = 4;
+pub const DISK_VERSION: u32 = 5;
 
 /// Refuses a file of another version.
 pub(super) fn unknown(file: &str, version: u32) -> StorageError {

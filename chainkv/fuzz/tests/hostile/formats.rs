@@ -70,7 +70,7 @@ fn a_checkpoint_of_a_later_format_is_refused_unharmed() {
     let mut engine = chainkv_engine::open(disk.clone(), "state", &Settings::default(), 0).unwrap();
     engine.checkpoint(Vec::new(), &[DISK_VERSION as u8 + 1]).unwrap();
     drop(engine);
-    assert_refused_unharmed(&disk.files(), "`state` is in format 5");
+    assert_refused_unharmed(&disk.files(), "`state` is in format 6");
 }
 
 #[test]
@@ -81,7 +81,7 @@ fn a_log_file_of_a_later_format_is_refused_unharmed() {
     later.extend(xxh3_64_with_seed(&later, 2).to_le_bytes());
     later.extend(b"whatever the future holds");
     files.insert("log.000000000002".into(), later);
-    assert_refused_unharmed(&files, "`log.000000000002` is in format 5");
+    assert_refused_unharmed(&files, "`log.000000000002` is in format 6");
 }
 
 #[test]

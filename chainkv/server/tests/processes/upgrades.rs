@@ -121,16 +121,31 @@ fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
     assert_has_all_of_format_2(port);
 }
 
-#[test]
-fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
-    let (folder, port) = (unpack("format-3.tar.gz", &["data", "backup"]), free_ports(5));
+/// The second start finds files of both formats in each directory.
+fn assert_directories_and_backup_open(archive: &str) {
+    let (folder, port) = (unpack(archive, &["data", "backup"]), free_ports(5));
     for _ in 0..2 {
         let _nodes = start(&folder, port);
         assert_has_all_of_format_2(port);
     }
+    std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
+    let nodes = start(&folder, port);
+    assert_has_all_of_format_2(port);
+    drop(nodes);
+
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
     let _nodes = recover_after(&folder, port, "restore 2.toml backup");
     assert_has_all_of_format_2(port);
+}
+
+#[test]
+fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
+    assert_directories_and_backup_open("format-3.tar.gz");
+}
+
+#[test]
+fn directories_and_a_backup_of_format_4_have_every_key_and_id() {
+    assert_directories_and_backup_open("format-4.tar.gz");
 }
 
 #[test]
