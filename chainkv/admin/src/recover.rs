@@ -171,13 +171,14 @@ async fn first_that_works<'a>(console: &impl Console, nodes: &'a [Status]) -> Op
 fn lineage_to_keep(present: &[Status], node: u64) -> Result<String, String> {
     let chosen = present.iter().find(|it| it.number("node") == node);
     let chosen = chosen.ok_or_else(|| format!("node {node} does not answer"))?;
-    let is_all_that_is_left =
-        present.iter().all(|it| it.is("blank")) && chosen.number("last_index") > 0;
+    let lineage = chosen.field("lineage");
+    let has_used_disk = present.iter().any(|it| it.field("lineage") == lineage && !it.is("blank"));
+    let is_all_that_is_left = !has_used_disk && chosen.number("last_index") > 0;
     ensure!(
         (!chosen.is("blank") && !is_empty(chosen)) || is_all_that_is_left,
         "node {node} is blank, and may hold only a part of a copy; keep a node that is not"
     );
-    Ok(chosen.field("lineage").into())
+    Ok(lineage.into())
 }
 
 /// A chain may be serving only in the lineage to keep.
@@ -186,7 +187,6 @@ fn check_histories(
     serving: Option<&Status>,
     kept: Option<&str>,
 ) -> Result<(), String> {
-    let used: Vec<_> = present.iter().filter(|node| !node.is("blank")).collect();
     if let Some(kept) = kept.filter(|&kept| present.iter().any(|it| it.field("lineage") != kept)) {
         return match serving.filter(|it| it.field("lineage") != kept) {
             Some(rival) => Err(format!(
@@ -198,11 +198,13 @@ fn check_histories(
         };
     }
     ensure!(serving.is_none(), "a chain is serving, so there is nothing to recover");
+    // A blank disk's copy may be all that is left of a later history.
+    let holders: Vec<_> = present.iter().filter(|it| !it.is("blank") || !is_empty(it)).collect();
     ensure!(
-        used.iter().all(|node| node.field("lineage") == used[0].field("lineage")),
+        holders.iter().all(|node| node.field("lineage") == holders[0].field("lineage")),
         "these disks hold different histories, which cannot be compared ({}); choose one with \
          --keep NODE",
-        report::lineages(&used)
+        report::lineages(&holders)
     );
     Ok(())
 }

@@ -67,10 +67,11 @@ impl Protocol {
         Ok(())
     }
 
-    /// Whether all five disks are blank, and this one has copied some data.
+    /// Whether this blank disk has copied some data, and no used disk of its lineage is heard.
     fn has_only_a_copy(&self, now: Instant) -> bool {
-        let blank_peers = self.heard_of_any_lineage(now).filter(|(_, peer)| peer.blank).count();
-        blank_peers == NODES - 1 && self.store.log.is_blank() && self.store.has_had_clients()
+        let mut peers = self.heard_of_any_lineage(now).map(|(_, peer)| peer);
+        let has_used_disk = peers.any(|peer| !peer.blank && peer.lineage.id == self.lineage().id);
+        !has_used_disk && self.store.log.is_blank() && self.store.has_had_clients()
     }
 
     /// A copy is a whole earlier state, like a backup. It too must serve only by an order, so the mark is first.

@@ -20,7 +20,8 @@ pub struct Arguments {
     #[command(flatten)]
     nodes: Nodes,
     /// Keep this node's history. A node with another renames its files to `superseded.*`, for which
-    /// it exits and must be restarted, and then copies this one. NODE may be blank only if all five are
+    /// it exits and must be restarted, and then copies this one. NODE may be blank only if no used disk
+    /// has its history
     #[arg(long, value_name = "NODE", value_parser = clap::value_parser!(u64).range(0..NODES as u64))]
     keep: Option<u64>,
     /// Do not ask

@@ -7,7 +7,7 @@ use crate::operating::{assert_unable, await_answers, on_ports, serve};
 use rustix::process::Signal;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use tempfile::TempDir;
 
 /// Five nodes that nothing restarts.
@@ -51,6 +51,31 @@ impl Nodes {
     fn recover(&self) {
         let output = on_ports("recover", self.port, "recover\n");
         assert!(output.status.success(), "{}", text(&output));
+    }
+
+    fn keep_command(&self, node: &str) -> Command {
+        let mut command = chainkv();
+        command.args(["recover", "--port", &self.port.to_string(), "--keep", node]);
+        command
+    }
+
+    /// Runs `recover --keep`, and restarts each node that exits meanwhile.
+    fn keep(&mut self, node: &str) {
+        let order = self.keep_command(node).arg("--yes").stdout(Stdio::null()).spawn();
+        let mut order = Process(order.unwrap());
+        eventually("the order is carried out", || {
+            for node in 0..5 {
+                let process = self.processes[usize::from(node)].as_mut().unwrap();
+                if process.0.try_wait().unwrap().is_some() {
+                    *process = Process(
+                        serve(self.folder.path(), "orders", node, self.port).spawn().unwrap(),
+                    );
+                }
+            }
+            order.0.try_wait().unwrap().is_some()
+        });
+        assert!(order.0.wait().unwrap().success());
+        self.await_all_five();
     }
 
     fn await_all_five(&self) {
@@ -133,31 +158,36 @@ fn status_names_a_split_and_keeping_one_node_ends_it() {
     eventually("the wait is named", || {
         text(&on_ports("status", nodes.port, "")).contains("recover --keep NODE")
     });
-    let port = nodes.port.to_string();
-    let keep = |node| {
-        let mut command = chainkv();
-        command.args(["recover", "--port", &port, "--keep", node]);
-        command
-    };
-    assert_unable(&feed(&mut keep("1"), "recover\n"), "node 1 is blank");
-    assert_unable(&feed(&mut keep("3"), "no\n"), "GIVEN UP");
+    assert_unable(&feed(&mut nodes.keep_command("1"), "recover\n"), "node 1 is blank");
+    assert_unable(&feed(&mut nodes.keep_command("3"), "no\n"), "GIVEN UP");
 
-    let mut order = Process(keep("3").arg("--yes").stdout(Stdio::null()).spawn().unwrap());
-    eventually("the order is carried out", || {
-        for node in 0..5 {
-            let process = nodes.processes[usize::from(node)].as_mut().unwrap();
-            if process.0.try_wait().unwrap().is_some() {
-                *process = Process(
-                    serve(nodes.folder.path(), "orders", node, nodes.port).spawn().unwrap(),
-                );
-            }
-        }
-        order.0.try_wait().unwrap().is_some()
-    });
-    assert!(order.0.wait().unwrap().success());
-    nodes.await_all_five();
+    nodes.keep("3");
     assert_eq!(read(nodes.port, "GET key"), "middle");
     assert!(nodes.data(0).join("superseded.0.state").exists());
+}
+
+#[test]
+fn a_blank_disk_with_the_only_copy_of_a_later_history_is_shown_and_can_be_kept() {
+    let mut nodes = Nodes::founded();
+    nodes.set(0, "early");
+    nodes.kill(&[0, 1, 2, 3, 4]);
+    nodes.start(&[1, 2, 3]);
+    nodes.recover();
+    nodes.set(1, "confirmed");
+
+    // Node 1 copies the recovered history, but no chain forms that it could join.
+    nodes.kill(&[2, 3]);
+    nodes.wipe(&[1]);
+    nodes.start(&[1, 2]);
+    eventually("the blank disk has copied it all", || {
+        field(nodes.port + 1, "last_position") == field(nodes.port + 2, "last_position")
+    });
+    nodes.wipe(&[2, 3, 4]);
+    nodes.start(&[0, 2, 3, 4]);
+
+    assert_unable(&on_ports("recover", nodes.port, "recover\n"), "different histories");
+    nodes.keep("1");
+    assert_eq!(read(nodes.port, "GET key"), "confirmed");
 }
 
 #[test]
