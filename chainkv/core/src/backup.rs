@@ -46,7 +46,7 @@ pub struct Backup {
 
 impl Backup {
     /// The folder may hold tables, of an earlier backup or an interrupted one, and nothing else. It
-    /// gives up once it has made no progress for as long as `patience`.
+    /// gives up if no chain answers within `patience`, or each node in turn is silent for a third of that.
     pub fn begin(
         host: &mut dyn Host,
         config: Config,
@@ -154,18 +154,20 @@ impl Backup {
             }
         }
         self.idle_ticks = if self.download.is_writing() { 0 } else { self.idle_ticks + 1 };
-        let has_given_up = self.idle_ticks > self.idle_ticks_max;
         if self.target.is_none() {
+            let has_given_up = self.idle_ticks > self.idle_ticks_max;
             let (read, mode) = (self.read, ReadMode::ClockFree);
             io.send_to_peers(all_nodes(), &Message::Read { read, mode, commands: Vec::new() });
             return if has_given_up { Err(BackupError::NoChain) } else { Ok(()) };
         }
-        // At most two nodes are out of a chain that serves.
-        if self.idle_ticks > 0 && self.idle_ticks.is_multiple_of(self.idle_ticks_max.div_ceil(3)) {
+        // At most two nodes are out of a chain that serves, but its members may lack the room to lend.
+        let turn = self.idle_ticks_max.div_ceil(3);
+        if self.idle_ticks > 0 && self.idle_ticks.is_multiple_of(turn) {
             self.lender = next_lender(self.lender);
             self.silent_lenders += 1;
         }
-        let has_given_up = has_given_up || self.silent_lenders == SILENT_LENDERS_MAX;
+        let has_given_up =
+            self.idle_ticks >= turn * NODES as u64 || self.silent_lenders == SILENT_LENDERS_MAX;
         if has_given_up { Err(BackupError::Incomplete) } else { Ok(()) }
     }
 

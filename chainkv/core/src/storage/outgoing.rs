@@ -11,6 +11,7 @@ use crate::codec::layout;
 use crate::constants::CHUNKS_MAX;
 use crate::engine::{FileId, FileInfo, View};
 use crate::job::{self, JobOutput};
+use crate::message::is_node;
 use crate::streams::PARTIES;
 use crate::{Lineage, Message, Position, codec};
 use alloc::collections::VecDeque;
@@ -135,7 +136,11 @@ impl Store {
             return;
         } else if self.checkpoint.index < reach {
             sometimes!(host, "snapshot.waits_for_checkpoint");
-            return self.begin_checkpoint(host);
+            // One that does not fit is tried for ever, and a backup can go on to another lender.
+            if is_node(to) || self.has_room_for_checkpoint() {
+                self.begin_checkpoint(host);
+            }
+            return;
         }
         self.loans.tasks[to.index()] += 1;
         let (view, owner) = (self.acquire_view(), Owner::of(&self.config));

@@ -18,6 +18,10 @@ const DATA_PER_LOG_BYTE: u64 = 4;
 const LOG_USEFUL_MIN: u64 = 256 << 20;
 /// Twice what a node may log before it takes no more entries, when its checkpoint waits.
 const CHECKPOINTS_OF_LOG_ROOM: u64 = 8;
+/// More than the engine writes to a table at once.
+const ENGINE_WRITE_BYTES: u64 = 3 << 20;
+/// A table's index takes less than this fraction of it, unless keys share hundreds of their first bytes.
+const DATA_PER_INDEX_BYTE: u64 = 32;
 /// Deletions free nothing until they are saved, and are too short to call for a checkpoint. So one begins
 /// when changes are this old, at a pause in the writes. All members then save the same entry.
 const UNSAVED_TICKS: u64 = 40;
@@ -93,6 +97,15 @@ impl Store {
     /// Whether a checkpoint is waiting for room on the disk.
     pub(crate) fn lacks_room(&self) -> bool {
         self.table.checkpoints.lacks_room() || self.lacks_manifest
+    }
+
+    /// Whether one would fit now, with its index. The engine leaves as much room to the log as it writes
+    /// at once, which is the whole of a small table.
+    pub(super) fn has_room_for_checkpoint(&self) -> bool {
+        self.free_space.bytes.is_none_or(|room| {
+            let bytes = self.table.checkpoint_bytes();
+            room >= bytes + bytes.min(ENGINE_WRITE_BYTES + bytes / DATA_PER_INDEX_BYTE)
+        })
     }
 
     /// Takes a finished checkpoint into use.

@@ -98,6 +98,14 @@ impl Table {
         self.recent.len() as u64
     }
 
+    /// Roughly the size of the table that those changes would make.
+    pub(super) fn checkpoint_bytes(&self) -> u64 {
+        const OVERHEAD: usize = 8;
+        let lengths =
+            self.recent.iter().map(|(key, value)| key.len() + value.map_or(0, <[u8]>::len));
+        lengths.map(|length| (OVERHEAD + length) as u64).sum()
+    }
+
     /// The changes since the last checkpoint, when none is under way.
     pub(super) fn changes(&self) -> Vec<Change> {
         sorted(&self.recent)

@@ -62,13 +62,50 @@ fn backups_that_have_vanished_make_no_others_cut_each_other_off() {
 
 const MEBIBYTE: usize = 1 << 20;
 
+fn fetch(rig: &mut Rig, backup: ConnId, reach: u64, file: FileId, offset: u64) {
+    let (length, mut bytes) = (MEBIBYTE as u64, Vec::new());
+    let request = Message::SnapshotFetch { reach, file, offset, length, verify: false };
+    request.encode(LineageId::default(), &mut bytes);
+    rig.send(backup, &[&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat());
+}
+
+/// Writes 500 values, and asks for a backup with too little room and then with enough.
+fn assert_lends_once_it_fits(value_bytes: usize, too_little: u64, enough: u64) {
+    let mut rig = Rig::serving(Settings::default());
+    let disk = rig.disks()[1].clone();
+    // A process measures only a disk that had a limit when it booted.
+    disk.leave_room(1 << 30);
+    rig.restart(1, disk.clone());
+    rig.wait(Span::secs(10));
+    let (client, backup) = (rig.log_in(), rig.connect_to(1, Some(NodeId(0))));
+    for key in 0..500 {
+        assert_eq!(rig.ask(client, &format!("SET {key} {}\n", "v".repeat(value_bytes))), "+OK\r\n");
+    }
+    for (room, is_lent) in [(too_little, false), (enough, true)] {
+        disk.leave_room(room);
+        for _ in 0..3 {
+            rig.wait(Span::millis(1_300));
+            fetch(&mut rig, backup, 500, FileId { origin: 0, number: 0 }, 0);
+        }
+        assert!(!rig.status(1).contains("full_disk"), "the backup has filled the disk");
+        assert_eq!(!rig.hear(backup).is_empty(), is_lent);
+    }
+}
+
+#[test]
+fn a_node_makes_no_checkpoint_for_a_backup_until_that_fits() {
+    assert_lends_once_it_fits(2_000, 500_000, 2_500_000);
+}
+
+#[test]
+fn a_large_checkpoint_for_a_backup_does_not_need_twice_its_size() {
+    assert_lends_once_it_fits(20_000, 10_300_000, 14_000_000);
+}
+
 /// Asks for sixteen chunks of a mebibyte, and tells how many come at once.
 fn fetch_chunks(rig: &mut Rig, backup: ConnId, file: FileId) -> usize {
     for offset in 0..16 {
-        let (length, mut bytes) = (MEBIBYTE as u64, Vec::new());
-        let request = Message::SnapshotFetch { reach: 0, file, offset, length, verify: false };
-        request.encode(LineageId::default(), &mut bytes);
-        rig.send(backup, &[&(bytes.len() as u32).to_le_bytes(), &bytes[..]].concat());
+        fetch(rig, backup, 0, file, offset);
     }
     rig.hear(backup).len() / MEBIBYTE
 }

@@ -31,7 +31,7 @@ pub struct BackupArguments {
     // was not measured. See journal/bugs/operator-6-incomplete-backup.md.
     #[arg(long)]
     salvage: bool,
-    /// How long to wait for a chain to answer, and then for each step of catching up
+    /// How long to wait for a chain to answer. A silent source then gets a third of that
     #[arg(long, value_name = "SECONDS", default_value_t = 20, conflicts_with = "salvage")]
     wait: u32,
 }
@@ -175,7 +175,8 @@ fn advise(error: BackupError) -> anyhow::Error {
              If the cluster is lost, --salvage saves what this directory holds"
         }
         BackupError::Incomplete => {
-            "See `chainkv status`, and run this again, perhaps with a longer --wait"
+            "A node with no room for a checkpoint sends nothing, so check the disks' free space. \
+             See `chainkv status`, and run this again, perhaps with a longer --wait"
         }
         BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"

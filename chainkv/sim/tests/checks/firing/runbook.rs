@@ -63,6 +63,26 @@ fn a_chain_must_answer_a_backup_for_any_of_its_nodes() {
 }
 
 #[test]
+fn a_backup_asks_every_node_to_lend_before_it_gives_up() {
+    #[derive(Default)]
+    struct OnlyFirstLends(bool);
+    impl InjectedBug for OnlyFirstLends {
+        fn before_boot(&mut self, me: NodeId, _: &dyn reprise::Disk) {
+            self.0 = me == NodeId(0);
+        }
+        fn reply(&mut self, bytes: &mut Vec<u8>) {
+            if !self.0 && matches!(Message::decode(bytes), Some(Message::SnapshotLent { .. })) {
+                bytes.clear();
+            }
+        }
+    }
+    let backup = fault("3s", "35s", &[0], json!({ "operator": "backup" }));
+    let plan = Plan { calm_at: Span::secs(55), ..plan(json!([backup, step("40s", "restore")])) };
+    let outcome = run::<crate::injected_bug::WithBug<OnlyFirstLends>>(&plan);
+    assert_eq!((outcome.violation, outcome.stats["risky_recoveries"]), (None, 1));
+}
+
+#[test]
 fn all_disks_but_the_last_intact_one_may_go_back() {
     let rollback = fault("10s", "1s", &[0, 1, 2, 3, 4], json!({ "rollback": { "by": "5s" } }));
     let outcome = run::<ChainKv>(&plan(json!([rollback])));
