@@ -56,7 +56,8 @@ impl Protocol {
         let (me, now) = (self.me.node, self.health.ticked_at());
         let serving = || self.health.peers.on_time(now).filter(|(_, peer)| peer.is_serving());
         let has_source = serving().any(|(_, peer)| !peer.damaged);
-        if has_source && serving().count() >= MAJORITY && self.has_handed_over(now) {
+        let others_serve = has_source && serving().count() >= MAJORITY;
+        if others_serve && self.has_handed_over(now) {
             return Err(StorageError::Damaged(what));
         }
 
@@ -72,7 +73,10 @@ impl Protocol {
         let is_due = self.mending.turn_ticks > TICKS_OF_NOTICE
             || (self.mending.unmerged_ticks > UNMERGED_TICKS_MAX && has_source);
         let is_hindered = before.has_failed_read || self.store.cannot_apply() || self.lacks_room();
-        if (is_due || is_hindered) && self.health.can_do_without(me, now) {
+        // Such a node has promised a later chain than theirs. If that never starts, only another chain
+        // lets it hand over, and none is proposed for a slow node.
+        let is_out = others_serve && self.membership.is_none();
+        if (is_due || is_hindered) && !is_out && self.health.can_do_without(me, now) {
             if self.health.slow().is_none() {
                 emit!(io.host, CheckEvent::LeavesToMend);
             }

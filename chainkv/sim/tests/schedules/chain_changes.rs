@@ -136,3 +136,52 @@ fn a_chain_of_three_takes_back_a_node_that_has_kept_crashing() {
 fn known_issue_two_nodes_may_die_at_once_during_a_third_ones_probation() {
     nodes_die_around_repeated_crashes(&[], &[2, 4]);
 }
+
+/// While it is away, the others serve so many `updates` that read its keys.
+fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
+    let mut lab = Lab::new(0);
+    lab.settings.log_retain_bytes = 1 << 20;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    let [head, damaged, rest @ ..] = lab.order_of_chain();
+    (0..40).for_each(|key| lab.set(head, &format!("key{key}"), &"v".repeat(100)));
+    let disk = lab.disk(damaged);
+    let (name, mut bytes) =
+        disk.files().into_iter().rfind(|it| it.0.starts_with("table.")).unwrap();
+    bytes[20] ^= 1;
+    disk.put(&name, bytes);
+    lab.put_disk(damaged, &disk);
+    lab.settings.scrub_ms = 1_000;
+    lab.start(&[damaged]);
+    lab.await_chain(&ALL);
+    lab.until(|lab| lab.field(damaged, "damage_found") != "0");
+
+    lab.split(&[&[head, rest[0], rest[1], rest[2]]]);
+    // Alone, it proposes ever higher epochs until the order lapses.
+    assert_eq!(lab.force(&[damaged, head, rest[0]]), "+OK");
+    lab.wait(Span::secs(15));
+    lab.set(head, "key", "new");
+    let value = format!("{} XX", "w".repeat(100));
+    (0..updates).for_each(|nth| lab.set(head, &format!("key{}", nth % 40), &value));
+
+    // Its turn to be mended comes before it has caught up.
+    lab.lose(|_, to, kind| to == damaged && kind == "fetched");
+    lab.split(&[&ALL]);
+    lab.wait(Span::secs(5));
+    lab.lose(|_, _, _| false);
+    lab.wait(Span::secs(30));
+    assert_eq!(lab.exits(), [damaged], "it has not given its data up");
+    lab.await_chain(&ALL);
+}
+
+#[test]
+fn a_damaged_node_is_mended_though_it_has_promised_a_chain_that_never_started() {
+    mend_after_a_promise_of_a_chain_that_never_started(0);
+}
+
+/// A known issue. Nobody proposes a chain for a node that is behind.
+#[test]
+#[should_panic(expected = "it has not given its data up")]
+fn such_a_node_is_mended_though_its_damage_keeps_it_from_catching_up() {
+    mend_after_a_promise_of_a_chain_that_never_started(120);
+}

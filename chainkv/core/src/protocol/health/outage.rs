@@ -119,8 +119,13 @@ impl Health {
     pub(super) fn withholds_renewal(&self, now: Instant) -> Option<Member> {
         let is_late = |_: &_| self.is_unrenewed_for(self.outage_limit() / 2, now);
         let (_, awaited) = self.sample.open_round.filter(is_late)?;
-        let (node, _) = self.peers.on_time(now).find(|(node, _)| awaited.contains(*node))?;
-        self.watched.as_ref()?.chain.members.iter().find(|it| it.node == node).copied()
+        let members = &self.watched.as_ref()?.chain.members;
+        self.peers.on_time(now).filter(|(node, _)| awaited.contains(*node)).find_map(|(node, _)| {
+            let (status, at) = self.peers.latest(node)?;
+            // With a long `silence_ms`, a process that ended before the round may still count as heard.
+            let has_spoken = now.since(at) < self.outage.unrenewed.lasted;
+            Some(Member { node, boot: status.boot }).filter(|it| has_spoken && members.contains(it))
+        })
     }
 
     /// Whether the chain is stalled, whatever excuses it.

@@ -186,3 +186,35 @@ fn a_process_with_an_empty_disk_is_heard_once_it_knows_the_chain_or_the_last_one
     assert_eq!(believed(&[(0, 7, 5), (100, 3, 0), (600, 3, 5)]), 3);
     assert_eq!(believed(&[(0, 7, 5), (100, 3, 0), (600, 3, 0), (1_100, 3, 0)]), 3);
 }
+
+/// The victim's clock runs this much faster than the others', and all messages arrive at once.
+fn assert_not_slow_with_fast_clock(percent: u64) {
+    let mut nodes: Vec<_> = all_nodes().map(|me| Health::new(me, Settings::default())).collect();
+    let clock = |node: NodeId, time: u64| {
+        time * (100 + if node == VICTIM { percent } else { 0 }) / 100 + 100 * u64::from(node.0)
+    };
+    for (time, me) in (1..=60_000).flat_map(|time| all_nodes().map(move |me| (time, me))) {
+        let now = |node| Instant(Span::millis(clock(node, time)));
+        let has_passed = |period| clock(me, time) / period > clock(me, time - 1) / period;
+        if has_passed(250) {
+            nodes[me.index()].tick(now(me), Sample::default());
+            assert_eq!(nodes[me.index()].slow(), None, "{me} calls itself slow at {time} ms");
+        }
+        if has_passed(500) {
+            let status = status(&nodes[me.index()], false, now(me));
+            all_nodes().for_each(|to| nodes[to.index()].peers.record(me, status, now(to)));
+        }
+    }
+}
+
+#[test]
+fn a_clock_that_runs_a_tenth_fast_is_no_slow_link() {
+    assert_not_slow_with_fast_clock(10);
+}
+
+/// A known issue. A round trip is what is left once the peer has taken off its own wait, by its own clock.
+#[test]
+#[should_panic(expected = "n2 calls itself slow")]
+fn a_clock_that_runs_a_fifth_fast_is_no_slow_link() {
+    assert_not_slow_with_fast_clock(20);
+}
