@@ -304,9 +304,11 @@ impl Checks {
     }
 
     /// A process has ended by itself. A full disk is then one more failure, though no fault shows it.
-    pub fn exited(&mut self, now: Span) {
-        if self.disk_bytes.is_some() {
-            self.service.excuse_moment(now);
+    pub fn exited(&mut self, world: &dyn Inspector, node: NodeId) {
+        let config = Config { node, ..self.config.clone() };
+        if self.disk_bytes.is_some_and(|bytes| room::check_is_needed(world, &config, bytes).is_ok())
+        {
+            self.service.excuse_moment(world.now());
         }
     }
 

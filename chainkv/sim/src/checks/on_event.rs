@@ -3,7 +3,7 @@
 use super::durability::{Context, Occasion};
 use super::{Checks, View, churn, membership, view};
 use crate::record::Record;
-use chainkv_core::{CheckEvent, Position};
+use chainkv_core::{CheckEvent, NODES, Position};
 use reprise::plan::Violation;
 use reprise::{Inspector, NodeId};
 
@@ -56,7 +56,9 @@ impl Checks {
             CheckEvent::ChainStarted(ref chain) => {
                 self.durability.chain_started(context)?;
                 if self.fits_timeouts && self.ordered_at.is_none() && self.has_served {
-                    let is_unlucky = self.unlucky_disks.explain_change(world.now());
+                    let old = self.chains.before(chain.epoch);
+                    let was_whole = old.is_some_and(|(it, _)| it.members.len() == NODES);
+                    let is_unlucky = self.unlucky_disks.explain_change(world.now(), was_whole);
                     let view = view!(self, world, record);
                     self.defer(world, churn::check_has_cause(view, self.read_latency, is_unlucky));
                 }

@@ -6,7 +6,10 @@ use reprise::{Inspector, NodeId, Setup, Span};
 
 /// Time to drop the node.
 const AFTERMATH: Span = Span::secs(5);
+/// A chain that has taken the node back has settled after this long.
+const SETTLING: Span = Span::secs(15);
 
+#[derive(Default)]
 pub struct UnluckyDisks {
     /// A sync is long beyond this, and a disk seems slow once such syncs in a row add up to `spell_min`.
     long: Span,
@@ -16,7 +19,8 @@ pub struct UnluckyDisks {
     /// By node, when its last sync ended, and when its disk was last quick or idle.
     spells: [(Span, Span); NODES],
     seen_at: Option<Span>,
-    has_struck: bool,
+    /// The last chain change that was put down to such a disk.
+    explained_at: Option<Span>,
 }
 
 impl UnluckyDisks {
@@ -27,9 +31,7 @@ impl UnluckyDisks {
             long: Span::micros(2 * usual).max(Span::millis(settings.slow_ms)),
             spell_min,
             is_possible: Span::micros(tail) * 4 > spell_min,
-            spells: Default::default(),
-            seen_at: None,
-            has_struck: false,
+            ..UnluckyDisks::default()
         }
     }
 
@@ -55,10 +57,20 @@ impl UnluckyDisks {
         }
     }
 
-    /// Whether such a disk may be the cause of a chain change now. If so it counts as a fault, after which
-    /// later changes are held to the limits of `churn.rs`.
-    pub fn explain_change(&mut self, now: Span) -> bool {
-        self.has_struck |= self.seen_at.is_some_and(|at| now < at + AFTERMATH);
-        self.has_struck
+    /// Whether such a disk may be the cause of a chain change now. If so it counts as a fault until a whole
+    /// chain has settled, and changes meanwhile are held to the limits of `churn.rs`.
+    pub fn explain_change(&mut self, now: Span, was_whole: bool) -> bool {
+        let is_recovering = self.explained_at.is_some_and(|at| !was_whole || now < at + SETTLING);
+        let is_explained = is_recovering || self.seen_at.is_some_and(|at| now < at + AFTERMATH);
+        self.explained_at = is_explained.then_some(now);
+        is_explained
     }
+}
+
+#[test]
+fn bad_luck_explains_no_change_of_a_whole_chain_that_has_settled() {
+    let mut disks = UnluckyDisks { seen_at: Some(Span::secs(9)), ..UnluckyDisks::default() };
+    let changes = [(10, true), (30, false), (32, true), (50, false), (70, true)];
+    let explained = changes.map(|(at, was_whole)| disks.explain_change(Span::secs(at), was_whole));
+    assert_eq!(explained, [true, true, true, true, false]);
 }

@@ -244,3 +244,23 @@ fn time_limits_apply_again_once_a_forced_recovery_is_over() {
     plan.calm_at = Span::secs(80);
     fires::<SendsNoSealsLater>(&plan, "availability", "service stops for too long");
 }
+
+#[test]
+fn an_exit_excuses_no_lapse_on_a_limited_disk_that_has_room() {
+    /// Exits when it is first sealed, if it has run for some seconds.
+    #[derive(Default)]
+    struct ExitsWhenSealed(u32);
+    impl InjectedBug for ExitsWhenSealed {
+        fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
+            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            if self.0 > 60 && matches!(message, Message::Seal { .. }) {
+                host.exit(format_args!("the disk is full"));
+                return Vec::new();
+            }
+            vec![(from, message)]
+        }
+    }
+    let crash = json!({ "at": "10s", "lasts": "6s", "target": { "role": "tail" }, "do": "crash" });
+    let plan = with(plan(json!([crash])), &[("disk_bytes", 100 << 20)]);
+    fires::<ExitsWhenSealed>(&plan, "availability", "service stops for too long");
+}
