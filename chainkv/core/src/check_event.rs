@@ -1,6 +1,6 @@
 //! The events that a replica emits for the simulator's checks.
 
-use crate::{BootId, Chain, Epoch, Lineage, LineageId, Position, ReadId, RequestId};
+use crate::{BootId, Chain, Epoch, Lineage, LineageId, Member, Position, ReadId, RequestId};
 use alloc::boxed::Box;
 use alloc::vec::Vec;
 use reprise_host::{ConnId, NodeId};
@@ -53,8 +53,8 @@ pub enum CheckEvent {
     LeaseGranted { round: u64 },
     /// It accepted an operator's order to recover, which named these processes in this order.
     Ordered(Vec<BootId>),
-    /// As a proposer, it named these nodes' places in the CONFIRM of this epoch.
-    PlacesNamed { epoch: Epoch, places: Vec<(NodeId, u64)> },
+    /// As a proposer, it asked `quorum` to confirm this chain, which is to serve in `lineage`.
+    ConfirmSent { chain: Chain, quorum: Vec<Member>, lineage: LineageId },
     /// As a proposer with a sealed quorum, it picked the chain of this epoch, whose START follows `log`.
     ChainPicked { epoch: Epoch, lineage: LineageId, log: Position },
     /// As the head, it began a lineage, with the chain that it is about to start.

@@ -1,7 +1,7 @@
 //! What a replica is told at boot.
 
+use crate::Settings;
 use crate::engine::OpenEngine;
-use crate::{LineageId, Settings};
 use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::fmt;
@@ -14,14 +14,6 @@ pub struct Config {
     pub node: NodeId,
     /// Written to disk, so that a directory of another cluster is refused.
     pub cluster: u64,
-    /// Stands for the machine, the directory's path and the peer address. Two processes can hold it at
-    /// once only on exact clones of a machine.
-    pub place: u64,
-    /// What [`Replica::ended_lineages`](crate::Replica::ended_lineages) last gave on this machine. It is
-    /// kept outside the directory, to outlast the loss of that.
-    pub ended_lineages: Vec<LineageId>,
-    /// The same for [`Replica::served_lineage`](crate::Replica::served_lineage).
-    pub served_lineage: Option<LineageId>,
     /// Sizes and timeouts.
     pub settings: Settings,
     /// The operator's word that this machine never stands still with all its clocks. As the tail,

@@ -34,7 +34,7 @@ mod message;
 mod processes;
 mod protocol;
 mod replica;
-mod roster;
+mod seat;
 mod settings;
 mod storage;
 mod streams;
@@ -53,9 +53,9 @@ pub use message::{
     Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
 pub use processes::Processes;
-pub use protocol::{Role, Wait};
+pub use protocol::{NoQuorum, Quorum, Role, Wait, find_quorum};
 pub use replica::Replica;
-pub use roster::{Joined, Roster};
+pub use seat::{Origin, Roll, Seat};
 pub use settings::{SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Contents, DISK_VERSION, Lane, Provenance, Recovered, SegmentFormat,

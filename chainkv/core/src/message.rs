@@ -5,8 +5,8 @@ use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
 use crate::{
-    BootId, Chain, Entry, Epoch, Joined, Lineage, LineageId, Member, NODES, Position, Processes,
-    RequestId, Route, codec,
+    BootId, Chain, Entry, Epoch, Lineage, LineageId, Member, NODES, Position, Processes, RequestId,
+    Route, Seat, codec,
 };
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -24,8 +24,9 @@ pub const WIRE_VERSION: u8 = 12;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
-    /// Sent periodically to every node. It guides decisions about liveness.
-    Heartbeat(Status),
+    /// Sent periodically to every node. It guides decisions about liveness. It has the sender's seat
+    /// if that hears under three voters.
+    Heartbeat { status: Status, seat: Option<Seat> },
 
     /// Gateway to head: please append this. The gateway will wait this much longer for the answer.
     /// It is urgent if it is a registration, or a client whose commands keep timing out depends on it.
@@ -54,12 +55,18 @@ pub enum Message {
 
     /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
-    /// The answer, once that promise is durable. The sender has answered no renewal, in any epoch,
-    /// for `unrenewed_ms`.
-    Sealed { status: Status, processes: Box<Processes>, unrenewed_ms: u32 },
+    /// The answer, once that promise and its signature in `seat` are durable. The sender has answered no
+    /// renewal, in any epoch, for `unrenewed_ms`.
+    Sealed { status: Status, seat: Seat, processes: Box<Processes>, unrenewed_ms: u32 },
     /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
-    /// `processes` is what the whole quorum knew. With `forks`, the chain will begin a lineage.
-    Confirm { chain: Chain, quorum: Vec<Member>, log: Position, processes: Processes, forks: bool },
+    /// `processes` is what the whole quorum knew. `child` is the lineage that the chain will begin, if any.
+    Confirm {
+        chain: Chain,
+        quorum: Vec<Member>,
+        log: Position,
+        processes: Processes,
+        child: Option<LineageId>,
+    },
     /// The answer.
     Confirmed { epoch: Epoch },
 
@@ -87,7 +94,7 @@ pub enum Message {
 }
 
 layout!(enum Message {
-    0: Heartbeat(status),
+    0: Heartbeat { status, seat },
     1: Submit { entry, time_left_ms, is_urgent },
     2: Append { epoch, after, entries },
     3: Ack { epoch, index },
@@ -99,8 +106,8 @@ layout!(enum Message {
     9: Renew { epoch, round },
     10: Renewed { epoch, round, wall },
     11: Seal { epoch },
-    12: Sealed { status, processes, unrenewed_ms },
-    13: Confirm { chain, quorum, log, processes, forks },
+    12: Sealed { status, seat, processes, unrenewed_ms },
+    13: Confirm { chain, quorum, log, processes, child },
     14: Confirmed { epoch },
     15: Fetch { last, matched, extra_bytes },
     16: Fetched { after, entries, last_position, committed },
@@ -128,13 +135,6 @@ pub struct Status {
     /// The epoch of the last START that it has synced and that names this process's boot ID. It
     /// cannot have forgotten anything since, and so is a voter.
     pub voted_in: Option<Epoch>,
-    /// Its [`Config::place`](crate::Config::place).
-    pub place: u64,
-    /// The epoch of the last START that its disk logged as a member, and the place in which it did.
-    /// Formats before 4 did not record that.
-    pub joined: Joined,
-    /// Its machine has served after a recovery that ended this lineage, so a disk must have been lost.
-    pub lacks_recovery: bool,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
     /// An operator has picked its data, as a backup or as one side of a split, and must also order
@@ -187,7 +187,7 @@ pub struct Status {
 }
 
 layout!(struct Status {
-    boot, lineage, promised, last_position, voted_in, place, joined, lacks_recovery,
+    boot, lineage, promised, last_position, voted_in,
     blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
     lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, damaged, clocks,

@@ -13,95 +13,50 @@
 //! question. One would not: a CONFIRM that names the old process, for a chain that never starts,
 //! would hide the new one.
 //!
-//! A CONFIRM that begins a lineage names only places. It makes no voter in the old lineage, and the
-//! new one has no earlier voter to replace.
+//! A CONFIRM that begins a lineage adds nothing. It makes no voter in the old lineage, and the new
+//! one has no earlier voter to replace.
 
 use crate::codec::layout;
-use crate::{Epoch, Member, NODES};
+use crate::{BootId, Epoch, Member, NODES};
 use core::cmp::Reverse;
 use reprise_host::NodeId;
 
-/// What CONFIRMs have named for each node.
+/// For each node, the last two processes that CONFIRMs have named, with the latest epoch in which
+/// each was.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Processes {
-    /// The processes of their quorums.
-    boots: Named,
-    /// Where those ran. Only these outlast a restart; see `roster.rs`.
-    pub(crate) places: Named,
-}
+pub struct Processes([[Option<(Epoch, BootId)>; 2]; NODES]);
 
-layout!(struct Processes { boots, places });
+layout!(struct Processes { 0 });
 
 impl Processes {
-    pub(crate) fn knowing(places: Named) -> Processes {
-        Processes { boots: Named::default(), places }
+    /// Records that the CONFIRM of `epoch` has named this process.
+    pub fn note(&mut self, epoch: Epoch, process: Member) {
+        let latest = &mut self.0[process.node.index()];
+        let is_same = |entry: &Option<_>| entry.is_some_and(|(_, boot)| boot == process.boot);
+        let slot = &mut latest[latest.iter().position(is_same).unwrap_or(1)];
+        *slot = (*slot).max(Some((epoch, process.boot)));
+        latest.sort_unstable_by_key(|&entry| Reverse(entry));
     }
 
-    pub(crate) fn note(&mut self, epoch: Epoch, process: Member) {
-        self.boots.note(process.node, epoch, process.boot.0);
-    }
-
-    pub(crate) fn merge(&mut self, other: &Processes) {
-        self.boots.merge(&other.boots, |_| true);
-        self.places.merge(&other.places, |_| true);
-    }
-
-    /// Whether another process of the same node was named after `epoch`.
-    pub(crate) fn is_replaced(&self, process: Member, epoch: Epoch) -> bool {
-        self.boots.has_other_after(process.node, epoch, process.boot.0)
-    }
-}
-
-/// For each node, the last two different IDs that were named, with the latest epoch in which each
-/// was. Whichever ID is asked about, one of two is another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Named([[Option<(Epoch, u64)>; 2]; NODES]);
-
-layout!(struct Named { 0 });
-
-impl Named {
-    pub(crate) fn note(&mut self, node: NodeId, epoch: Epoch, id: u64) {
-        let latest = &mut self.0[node.index()];
-        let same = latest.iter().position(|it| it.is_some_and(|(_, known)| known == id));
-        let slot = &mut latest[same.unwrap_or(1)];
-        *slot = (*slot).max(Some((epoch, id)));
-        latest.sort_unstable_by_key(|&it| Reverse(it));
-    }
-
-    fn merge(&mut self, other: &Named, is_wanted: impl Fn(Epoch) -> bool) {
-        for (node, named) in (0..).map(NodeId).zip(&other.0) {
-            let wanted = named.iter().flatten().filter(|&&(epoch, _)| is_wanted(epoch));
-            wanted.for_each(|&(epoch, id)| self.note(node, epoch, id));
+    /// Adds what another node knows.
+    pub fn merge(&mut self, other: &Processes) {
+        for (node, latest) in (0..).map(NodeId).zip(&other.0) {
+            for &(epoch, boot) in latest.iter().flatten() {
+                self.note(epoch, Member { node, boot });
+            }
         }
     }
 
-    /// Without what was named after `last`.
-    pub(crate) fn up_to(&self, last: Epoch) -> Named {
-        let mut earlier = Named::default();
-        earlier.merge(self, |epoch| epoch <= last);
-        earlier
-    }
-
-    pub(crate) fn of(&self, node: NodeId) -> impl Iterator<Item = (Epoch, u64)> {
-        self.0[node.index()].into_iter().flatten()
-    }
-
-    pub(crate) fn has_other_after(&self, node: NodeId, epoch: Epoch, id: u64) -> bool {
-        self.of(node).any(|(named_in, other)| other != id && named_in > epoch)
-    }
-
-    /// Whether the two differ at most in when each node's latest ID was last named.
-    pub(crate) fn has_same_replacements(&self, other: &Named) -> bool {
-        let without_renewal =
-            |[latest, former]: [Option<(Epoch, u64)>; 2]| (latest.map(|it| it.1), former);
-        self.0.map(without_renewal) == other.0.map(without_renewal)
+    /// Whether another process of the same node was named after `epoch`.
+    pub fn is_replaced(&self, process: Member, epoch: Epoch) -> bool {
+        let mut latest = self.0[process.node.index()].iter().flatten();
+        latest.any(|&(named_in, boot)| boot != process.boot && named_in > epoch)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::BootId;
 
     #[test]
     fn naming_a_process_again_does_not_hide_the_one_that_replaced_it() {

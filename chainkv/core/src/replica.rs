@@ -6,7 +6,7 @@ use crate::io::{Io, Outbox, Timer, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
 use crate::protocol::{Protocol, TICK};
-use crate::storage::{self, Store};
+use crate::storage::{self, SeatFile, Store};
 use crate::{BootId, CheckEvent, Config, Member, Message, Role};
 use alloc::string::String;
 use reprise_host::{ConnId, DiskError, Event, Host, Node, NodeId, buggify, emit, sometimes};
@@ -29,11 +29,12 @@ impl Replica {
         assert!(is_node(config.node), "there is no node {}", config.node);
         let me = Member { node: config.node, boot: BootId(host.random()) };
         let store = Store::open(host, &config)?;
+        let seat = SeatFile::open(host)?;
         emit!(host, CheckEvent::Booted(me.boot));
 
         let mut outbox = Outbox::default();
         let mut io = Io { host, me: me.node, outbox: &mut outbox };
-        let protocol = Protocol::new(&mut io, me, config.settings, store);
+        let protocol = Protocol::new(&mut io, me, config.settings, store, seat);
         // A random phase keeps nodes that boot together from acting together.
         let phase = io.jitter(TICK);
         io.set_timer(Timer::Tick, phase);
@@ -48,16 +49,6 @@ impl Replica {
     /// Whether it was told that its machine is never frozen, and relies on that.
     pub fn is_never_frozen(&self) -> bool {
         self.protocol.is_never_frozen()
-    }
-
-    /// What to keep for [`Config::ended_lineages`], or `None` to keep what was kept before.
-    pub fn ended_lineages(&self) -> Option<impl Iterator<Item = crate::LineageId> + Clone> {
-        self.protocol.ended_lineages()
-    }
-
-    /// The lineage in which this machine was last in a chain, for [`Config::served_lineage`].
-    pub fn served_lineage(&self) -> Option<crate::LineageId> {
-        self.protocol.served_lineage()
     }
 
     /// The node's state as `name:value` lines, as `CHAINKV STATUS` gives it.
@@ -111,7 +102,7 @@ impl Replica {
                 // Its epochs and positions would be taken for ours.
                 Some(message)
                     if Message::lineage(bytes) != Some(protocol.lineage().id)
-                        && !matches!(message, Message::Heartbeat(_)) =>
+                        && !matches!(message, Message::Heartbeat { .. }) =>
                 {
                     sometimes!(io.host, "wire.other_lineage");
                 }

@@ -4,8 +4,8 @@ use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, LineageId, Message, NODES, Replica, Secrets, Settings};
 use reprise_host::{
-    ConnId, CutOff, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, Node,
-    NodeId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, Event, File, Host, Instant, Instruments, Job, JobHost, Level,
+    Node, NodeId, Span, TimerId, WallTime,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -15,6 +15,9 @@ use std::sync::Arc;
 pub const PASSWORD: &str = "open-sesame";
 /// And its token for metrics.
 pub const TOKEN: &str = "only-looking";
+
+/// A seat is kept with the data, so that a copy of a disk stands for the same machine.
+pub const SEAT: &str = "seat";
 
 /// A serving cluster. Clients connect to node 0.
 pub struct Rig {
@@ -75,9 +78,6 @@ pub fn config(node: usize, settings: Settings) -> Config {
     Config {
         node,
         cluster,
-        place: 0,
-        ended_lineages: Vec::new(),
-        served_lineage: None,
         settings,
         never_frozen: true,
         secrets,
@@ -392,6 +392,10 @@ impl Host for World {
         self.disks[self.node].clone()
     }
 
+    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError> {
+        Ok(self.disks[self.node].files().remove(SEAT).unwrap_or_default())
+    }
+
     fn sync(&mut self, _file: &Arc<dyn File>, token: u64) {
         let answer = Event::Synced { token, result: Ok(()) };
         self.pending.push_back((self.node, Pending::Answer(answer)));
@@ -466,6 +470,11 @@ impl Host for World {
 impl JobHost for World {
     fn disk(&mut self) -> Arc<dyn Disk> {
         Host::disk(self)
+    }
+
+    fn write_seat(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.disks[self.node].put(SEAT, bytes.into());
+        Ok(())
     }
 }
 

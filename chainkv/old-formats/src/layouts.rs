@@ -112,7 +112,7 @@ impl From<Batch<'_>> for core::Batch<Vec<core::Entry>> {
     fn from(Batch { number, promised, lineage, blank, after, entries }: Batch<'_>) -> Self {
         let (promised, lineage, after) = (promised.into(), lineage.into(), after.into());
         let entries = entries.into_iter().map(Into::into).collect();
-        Self { number, promised, lineage, blank, after, entries, roster: None }
+        Self { number, promised, lineage, blank, after, entries }
     }
 }
 

@@ -56,20 +56,27 @@ impl Segment {
 
     /// The batches from the beginning on, and the offset at which they end.
     pub(crate) fn batches(&self) -> Result<(Vec<layouts::Batch<'_>>, usize), StorageError> {
-        let (mut batches, mut end) = (Vec::new(), self.secret.map_or(0, |_| HEADER_BYTES));
+        let decode = |body| match self.secret {
+            None => layouts::Batch::of_format_1(body),
+            Some(_) => layouts::decode(body),
+        };
+        let (bodies, end) = self.bodies();
+        let batches: Option<_> = bodies.into_iter().map(decode).collect();
+        Ok((batches.ok_or_else(|| unknown(&format!("a batch in `{}`", self.name)))?, end))
+    }
+
+    /// The same, undecoded.
+    pub(crate) fn bodies(&self) -> (Vec<&[u8]>, usize) {
+        let (mut bodies, mut end) = (Vec::new(), self.secret.map_or(0, |_| HEADER_BYTES));
         while let Some((body, next)) = self.frame(end) {
             // A torn write may lack only its marker, but then nothing follows it.
             if !self.bytes[end..].starts_with(&MARKER) && self.frame(next).is_some() {
                 break;
             }
-            let batch = match self.secret {
-                None => layouts::Batch::of_format_1(body),
-                Some(_) => layouts::decode(body),
-            };
-            batches.push(batch.ok_or_else(|| unknown(&format!("a batch in `{}`", self.name)))?);
+            bodies.push(body);
             end = next;
         }
-        Ok((batches, end))
+        (bodies, end)
     }
 
     pub(crate) fn ends_at(&self, offset: usize) -> bool {

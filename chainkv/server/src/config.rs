@@ -136,17 +136,7 @@ impl NodeFile {
             let (setup, settings) = (file.setup(folder)?, settings(&file.settings)?);
             let (node, cluster, open_engine) = (setup.node, setup.cluster, chainkv_engine::open);
             let never_frozen = file.never_frozen;
-            let config = Config {
-                node,
-                cluster,
-                place: 0,
-                ended_lineages: Vec::new(),
-                served_lineage: None,
-                settings,
-                never_frozen,
-                secrets,
-                open_engine,
-            };
+            let config = Config { node, cluster, settings, never_frozen, secrets, open_engine };
             anyhow::Ok((setup, config))
         };
         load().with_context(|| format!("cannot use {}", path.display()))

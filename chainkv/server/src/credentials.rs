@@ -1,11 +1,11 @@
 //! A cluster's own certificate authority, and its secrets.
 
-use crate::machine::replace_file;
 use anyhow::{Context, Result, ensure};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
+use reprise_host::os::replace_file;
 use rustix::rand::{GetRandomFlags, getrandom};
 use std::io::Write;
 use std::path::{Path, PathBuf};

@@ -4,13 +4,12 @@ mod allocator;
 mod commands;
 mod config;
 mod credentials;
-mod machine;
-mod place;
+mod seat;
 mod supervisor;
 mod terminal;
 
 use clap::Parser;
-use commands::{backup, cluster, convert, init, recover, relocate, rotate, serve, status};
+use commands::{backup, cluster, convert, init, moving, recover, relocate, rotate, serve, status};
 use std::process::ExitCode;
 
 /// The exit status when the job cannot be done, and trying again will not help.
@@ -26,6 +25,7 @@ enum Command {
     Status(status::Arguments),
     Recover(recover::Arguments),
     Relocate(relocate::Arguments),
+    Move(moving::Arguments),
     Rotate(rotate::Arguments),
     Backup(backup::BackupArguments),
     Verify(backup::VerifyArguments),
@@ -50,6 +50,7 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => cluster::run(&arguments),
         Command::Init(arguments) => init::run(&arguments),
         Command::Relocate(arguments) => relocate::run(&arguments),
+        Command::Move(arguments) => moving::run(&arguments),
         Command::Rotate(arguments) => rotate::run(&arguments),
         Command::Serve(arguments) => serve::run(&arguments),
         Command::Status(arguments) => status::run(&arguments),

@@ -13,7 +13,7 @@ pub fn message(bytes: &[u8]) -> String {
         return format!("{} damaged bytes", bytes.len());
     };
     match message {
-        Message::Heartbeat(state) => format!("heartbeat {}", status(&state)),
+        Message::Heartbeat { status: state, .. } => format!("heartbeat {}", status(&state)),
         Message::Submit { entry: one, .. } => format!("submit {}", entry(&one)),
         Message::Append { epoch, after, entries } => {
             format!("append in {epoch:?} after {after:?}: {}", list(entries.iter().map(entry)))
@@ -43,8 +43,9 @@ pub fn message(bytes: &[u8]) -> String {
         }
         Message::Seal { epoch } => format!("seal for {epoch:?}"),
         Message::Sealed { status: state, .. } => format!("sealed {}", status(&state)),
-        Message::Confirm { chain, quorum, log, forks, .. } => {
-            let (epoch, how) = (chain.epoch, if forks { ", to begin a lineage" } else { "" });
+        Message::Confirm { chain, quorum, log, child, .. } => {
+            let (epoch, how) =
+                (chain.epoch, if child.is_some() { ", to begin a lineage" } else { "" });
             format!("confirm {epoch:?}: chain {chain}, log {log:?}, quorum {quorum:?}{how}")
         }
         Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),

@@ -165,9 +165,6 @@ impl System for ChainKv {
         let config = Config {
             node: NodeId(0),
             cluster: CLUSTER,
-            place: 0,
-            ended_lineages: Vec::new(),
-            served_lineage: None,
             settings,
             never_frozen: false,
             secrets,
@@ -191,8 +188,7 @@ impl System for ChainKv {
             let draw = Rng::new(host.now().0.as_micros()).below(100);
             let machine = host.machine().expect("the simulator offers machines");
             let never_frozen = draw < machine.setting("never_frozen_percent");
-            let place = machine.predecessors() as u64;
-            let mut config = Config { node, place, never_frozen, ..config.clone() };
+            let mut config = Config { node, never_frozen, ..config.clone() };
             let planned = Settings::ALL.iter().map(|info| (info.name, machine.setting(info.name)));
             for (name, value) in planned.chain(wrong_settings.iter().copied()) {
                 config.settings.set(name, value).expect("the plan is valid");
@@ -292,9 +288,9 @@ impl System for ChainKv {
             Observation::Sent { from, to, bytes } => {
                 let operator = &mut self.workload.operator;
                 if operator.reads_heartbeats(&self.checks.chains, world.now())
-                    && let Some(Message::Heartbeat(status)) = Message::decode(bytes)
+                    && let Some(Message::Heartbeat { status, seat }) = Message::decode(bytes)
                 {
-                    operator.waits.heard(from, Some(status));
+                    operator.waits.heard(from, Some((status, seat)));
                 }
                 self.checks.sent(world, (from, to), bytes)
             }

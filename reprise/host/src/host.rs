@@ -1,8 +1,11 @@
 //! The calls that a node can make: clocks, timers, the network, the disk and background work.
 
-use crate::{ConnId, Disk, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime};
+use crate::{
+    ConnId, Disk, DiskError, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime,
+};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
+use alloc::vec::Vec;
 use core::any::Any;
 use core::fmt;
 
@@ -31,7 +34,7 @@ pub enum CutOff {
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 ///
-/// No method has a default, so none can be added without its simulation.
+/// Only the seat is optional, so no other method can be added without its simulation.
 pub trait Host: Instruments {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;
@@ -120,6 +123,13 @@ pub trait Host: Instruments {
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;
 
+    /// The machine's *seat*: a few bytes that are kept apart from the data directory, and outlast its
+    /// loss or rollback. They are empty on a machine that has written none, such as a spare, and if they
+    /// are found to be damaged or copied. Read them at boot, before any [`JobHost::write_seat`].
+    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError> {
+        Ok(Vec::new())
+    }
+
     /// Syncs `file` in the background and answers with [`Event::Synced`](crate::Event::Synced).
     /// Only changes made before this call are sure to be covered.
     fn sync(&mut self, file: &Arc<dyn File>, token: u64);
@@ -159,6 +169,12 @@ pub type Job = Box<dyn FnOnce(&mut dyn JobHost) -> Box<dyn Any + Send> + Send>;
 pub trait JobHost: Instruments {
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;
+
+    /// Replaces the [seat](Host::read_seat), durably and all at once. After a crash or an error it has
+    /// either its old bytes or these. Only one job may write it at a time.
+    fn write_seat(&mut self, _bytes: &[u8]) -> Result<(), DiskError> {
+        Err(DiskError::Io("this host has no seat".into()))
+    }
 }
 
 /// How much a log line matters.

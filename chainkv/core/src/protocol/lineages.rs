@@ -7,7 +7,6 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::storage::Store;
 use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
@@ -25,14 +24,6 @@ pub(super) struct Lineages {
     heard: [Option<(Status, Instant)>; NODES],
     /// The tick after which this node last changed its lineage, and how often it did.
     changes: (u64, u32),
-    /// The lineage in which a process on this machine last became a voter.
-    pub(super) served: Option<LineageId>,
-}
-
-impl Lineages {
-    pub(super) fn new(store: &Store) -> Lineages {
-        Lineages { served: store.config.served_lineage, ..Lineages::default() }
-    }
 }
 
 /// How good a lineage's claim on a blank disk is. The fields are in order of importance.
@@ -51,24 +42,6 @@ struct Claim {
 impl Protocol {
     pub(crate) fn lineage(&self) -> &Lineage {
         self.store.log.lineage()
-    }
-
-    /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
-    pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
-        self.voted_in.map(|_| self.lineage().ancestry())
-    }
-
-    pub(crate) fn served_lineage(&self) -> Option<LineageId> {
-        self.lineages.served
-    }
-
-    /// Whether this machine has served in a history that its present lineage does not go on from. A
-    /// recovery ends more than its ancestors: a backup knows nothing of the lineages that came after it.
-    pub(super) fn lacks_recovery(&self) -> bool {
-        let (own, served) = (self.lineage().id, self.lineages.served);
-        let has_strayed = own != LineageId::default()
-            && served.is_some_and(|id| id != own && self.lineage().ancestry().all(|it| it != id));
-        self.voted_in.is_none() && (has_strayed || self.store.config.ended_lineages.contains(&own))
     }
 
     /// The peers that have been heard from lately, of any lineage.
@@ -287,8 +260,7 @@ impl Protocol {
         }
         if self.membership.is_none() {
             // Later epochs of the old lineage mean nothing in the new one.
-            self.processes = Processes::knowing(self.processes.places.up_to(lineage.epoch));
-            self.store.log.note_places(self.processes.places);
+            self.processes = Processes::default();
         }
         self.catch_up.stop();
         self.enter_lineage(io, lineage);

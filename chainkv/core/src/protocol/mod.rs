@@ -24,6 +24,7 @@ mod room;
 mod timeouts;
 mod waits;
 
+pub use reconfiguration::quorum::{NoQuorum, Quorum, find_quorum};
 pub use report::Role;
 pub(crate) use timeouts::TICK;
 pub use waits::Wait;
@@ -33,7 +34,7 @@ use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
-use crate::storage::{Incoming, Store};
+use crate::storage::{Incoming, SeatFile, Store};
 use crate::{
     Entry, Epoch, Member, Message, Position, Processes, RequestId, Route, Settings, Status,
 };
@@ -45,6 +46,7 @@ use lineages::Lineages;
 use mend::Mending;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
+use reconfiguration::quorum::has_three_voters;
 use replication::Membership;
 use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
 use room::{LogRoom, Room};
@@ -56,6 +58,7 @@ pub(crate) struct Protocol {
     pub(crate) route: Option<Route>,
     settings: Settings,
     store: Store,
+    seat: SeatFile,
     /// The epoch of the last START that names this process and that it has synced.
     voted_in: Option<Epoch>,
     processes: Processes,
@@ -87,6 +90,7 @@ impl Protocol {
         me: Member,
         settings: Settings,
         mut store: Store,
+        seat: SeatFile,
     ) -> Protocol {
         let log = &store.log;
         info!(
@@ -99,7 +103,6 @@ impl Protocol {
         );
         sometimes!(io.host, "recovery.done");
         io.outbox.lineage = log.lineage().id;
-        let processes = Processes::knowing(log.roster().places);
         Protocol {
             me,
             route: None,
@@ -109,10 +112,11 @@ impl Protocol {
             log_room: LogRoom::Enough,
             emptied_for: None,
             missed_start: None,
-            lineages: Lineages::new(&store),
+            lineages: Lineages::default(),
             store,
+            seat,
             voted_in: None,
-            processes,
+            processes: Processes::default(),
             keep: None,
             membership: None,
             renewed_at: io.host.now(),
@@ -133,7 +137,10 @@ impl Protocol {
         message: Message,
     ) -> Result<(), StorageError> {
         match message {
-            Message::Heartbeat(status) => self.on_heartbeat(io, from, status)?,
+            Message::Heartbeat { status, seat } => {
+                self.on_heartbeat(io, from, status)?;
+                self.hear_seat(from, &status, seat);
+            }
             Message::Submit { entry, time_left_ms, is_urgent } => {
                 self.on_submit(io, entry, Span::millis(time_left_ms.into()), is_urgent)
             }
@@ -148,11 +155,12 @@ impl Protocol {
                 self.on_renewed(io, from, epoch, round, wall)?
             }
             Message::Seal { epoch } => self.on_seal(io, from, epoch),
-            Message::Sealed { status, processes, unrenewed_ms } => {
-                self.on_sealed(io, from, status, &processes, Span::millis(unrenewed_ms.into()))
+            Message::Sealed { status, seat, processes, unrenewed_ms } => {
+                let unrenewed_for = Span::millis(unrenewed_ms.into());
+                self.on_sealed(io, from, status, seat, &processes, unrenewed_for)
             }
-            Message::Confirm { chain, quorum, log, processes, forks } => {
-                self.on_confirm(io, chain, &quorum, log, &processes, forks)
+            Message::Confirm { chain, quorum, log, processes, child } => {
+                self.on_confirm(io, chain, &quorum, log, &processes, child)
             }
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
             Message::Fetch { last, matched, extra_bytes } => {
@@ -236,6 +244,7 @@ impl Protocol {
             self.store.save_old_changes(io.host);
         }
         self.tick_room(io);
+        self.seat.tick(io.host);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
@@ -360,6 +369,7 @@ impl Protocol {
             JobOutput::SegmentCreated(Ok(file)) => store.log.segment_created(io.host, file),
             JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
             JobOutput::FilesRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
+            JobOutput::SeatWritten(result) => self.seat.written(io.host, result)?,
             JobOutput::FreeSpace(bytes) => {
                 store.room_measured(io.host, bytes, self.sender.pinned())
             }
@@ -478,12 +488,12 @@ impl Protocol {
         self.advance_pending_reply(io);
         self.pass_on_syncs(io);
         self.apply(io)?;
-        self.store.log.settle(self.store.applied());
         self.admit(io);
         self.forward(io);
         self.look_up_reads(io);
         self.advance_dear_reads(io)?;
         self.store.flush(io.host);
+        self.seat.flush(io.host);
         if self.store.log.is_syncing() && !self.health.syncs.is_running() {
             self.health.syncs.start(io.host.now());
         }
@@ -514,9 +524,6 @@ impl Protocol {
             promised: log.promised(),
             last_position: log.last_position(),
             voted_in: self.voted_in,
-            place: self.store.config.place,
-            joined: log.roster().joined,
-            lacks_recovery: self.lacks_recovery(),
             blank: log.is_blank(),
             restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),
@@ -527,7 +534,10 @@ impl Protocol {
             missed_from: health.missed_from(now),
             healthy: health.is_healthy(now),
             proposing: self.reconfiguration.is_public(),
-            caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
+            caught_up: self.membership.is_none()
+                && is_supplied
+                && !health.is_suspect(now)
+                && !self.seat.lacks_room(),
             congested: self.store.is_congested(),
             damaged: self.store.damage.exists(),
             slow: health.slow(),
@@ -548,8 +558,11 @@ impl Protocol {
     }
 
     fn heartbeat(&mut self, io: &mut Io<'_>) {
-        let status = self.status(io.host.now());
-        io.send_to_peers(all_nodes(), &Message::Heartbeat(status));
+        let now = io.host.now();
+        let status = self.status(now);
+        let nodes = self.health.peers.reachable(now).chain([(self.me.node, &status)]);
+        let seat = (!has_three_voters(nodes, &self.processes)).then(|| self.seat.get().clone());
+        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat });
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
@@ -579,6 +592,7 @@ impl Protocol {
         if self.route.is_none_or(|known| known.epoch < route.epoch) {
             self.route = Some(route);
             self.reconfiguration.end_force();
+            self.seat.change(|seat| seat.note_commit(route.epoch));
         }
     }
 

@@ -184,7 +184,6 @@ impl Protocol {
             sometimes!(io.host, "start.appended");
             // In the same batch as the START, so that no crash leaves a member's disk blank.
             self.store.log.clear_blank();
-            self.store.log.join(chain.epoch, self.store.config.place);
         }
         self.store.log.append(entry);
     }
@@ -204,7 +203,6 @@ impl Protocol {
         };
         sometimes!(io.host, self.voted_in.is_none(), "start.makes_voter");
         let is_new = self.voted_in.replace(member.chain.epoch) != Some(member.chain.epoch);
-        self.lineages.served = Some(self.store.log.lineage().id);
         // An operator may pick the disk of a member whose chain has fallen apart.
         if self.store.is_restored && (is_new || self.health.is_healthy(io.host.now())) {
             self.store.forget_restore(io.host);

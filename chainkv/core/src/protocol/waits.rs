@@ -2,16 +2,16 @@
 
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
-use super::reconfiguration::quorum::{can_be_forced, counted_among_five, stand_ins};
-use crate::chain::{MAJORITY, NodeSet, all_nodes};
-use crate::{NODES, Status};
+use super::reconfiguration::quorum::{NoQuorum, can_be_forced, too_many_blank};
+use crate::Status;
+use crate::chain::{NodeSet, all_nodes};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId};
 
 /// Something that the nodes will not mend by themselves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wait {
-    /// This voter's log does not fit on its disk.
+    /// This voter's log, or this node's seat, does not fit on its disk.
     FullDisk,
     /// There are fewer than three voters, and an absent node could hold the only current disk.
     AbsentNodes,
@@ -19,9 +19,9 @@ pub enum Wait {
     Split,
     /// Every disk is blank, and what they have copied may be a part of the data.
     OnlyCopies,
-    /// Three or more disks are blank, restored, replaced or moved, and could have held a newer chain.
+    /// Three or more disks are blank or restored, and could have held a newer chain.
     BlankDisks,
-    /// All five are needed, and one is not the process or machine that served last, or has lost a recovery.
+    /// All five are needed, and one is not the machine that served last, or has served in another history.
     ReplacedProcess,
 }
 
@@ -59,15 +59,16 @@ impl Protocol {
             those(&|_, it| it.lineage.id != side.lineage.id && (!it.blank || it.has_data))
         };
 
-        if self.lacks_room() {
+        if self.lacks_room() || self.seat.lacks_room() {
             return about(Wait::FullDisk, those(&|node, _| node == me));
         } else if self.ticks < TICKS_TO_LISTEN {
             return None;
         } else if let Some((_, member)) = nodes().find(|(_, it)| it.is_serving()) {
             return about(Wait::Split, rivals_of(member));
-        } else if self.sees_quorum(now) || nodes().any(|(_, it)| is_forming_chain(it)) {
+        } else if nodes().any(|(_, it)| is_forming_chain(it)) {
             return None;
         }
+        let refusal = self.quorum_in_sight(now).err()?;
         // A node lists only the peers of its own lineage as heard.
         let linked = those(&|node, it| {
             node == me || it.hears.contains(me) || it.lineage.id != own.lineage.id
@@ -75,20 +76,23 @@ impl Protocol {
         let used = nodes().find(|(_, it)| !it.blank);
         let has_only_copies = can_be_forced(nodes().map(|(_, it)| it)).is_err();
         let heard: Vec<_> = nodes().collect();
-        let counted = counted_among_five(&heard, &self.processes);
-        let replaced = stand_ins(&heard, &self.processes);
-        let uncounted = those(&|node, _| !counted.contains(node));
-        let lacks_disks = uncounted.iter().count() > NODES - MAJORITY;
+        let blank = too_many_blank(&heard).unwrap_or_default();
+        // Whatever the rule refuses for, it names some nodes, so a cluster never waits in silence.
+        let refused = match refusal {
+            // Those that are linked all the same are of another lineage.
+            NoQuorum::Absent(nodes) => (Wait::Split, nodes),
+            NoQuorum::Blank(nodes) => (Wait::BlankDisks, nodes),
+            NoQuorum::Replaced(nodes) => (Wait::ReplacedProcess, nodes),
+            // They hear three voters, or will send their seats with their next heartbeats.
+            NoQuorum::SeatsUnknown(_) => return None,
+        };
         // Each remedy may end the waits after it.
         [
             (Wait::AbsentNodes, all_nodes().filter(|&node| !linked.contains(node)).collect()),
             (Wait::Split, used.map(|(_, it)| rivals_of(it)).unwrap_or_default()),
             (Wait::OnlyCopies, those(&|_, it| has_only_copies && it.has_data)),
-            (Wait::BlankDisks, if lacks_disks { uncounted } else { NodeSet::default() }),
-            (
-                Wait::ReplacedProcess,
-                those(&|node, it| replaced.contains(node) || it.lacks_recovery),
-            ),
+            (Wait::BlankDisks, blank),
+            refused,
         ]
         .into_iter()
         .find_map(|(wait, nodes)| about(wait, nodes))

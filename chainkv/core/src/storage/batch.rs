@@ -2,7 +2,7 @@
 
 use super::format_4;
 use super::segment_format::SegmentFormat;
-use crate::{Entry, Epoch, Lineage, Position, Roster, codec};
+use crate::{Entry, Epoch, Lineage, Position, codec};
 use alloc::vec::Vec;
 
 /// What one sync made durable. Batches are only ever appended, and at most one is unsynced.
@@ -21,19 +21,14 @@ pub struct Batch<Entries> {
     pub after: Position,
     /// The entries, if any.
     pub entries: Entries,
-    /// Written only in a segment's first batch, and after a change. Formats before 4 have none.
-    pub roster: Option<Roster>,
 }
 
 impl Batch<&[Entry]> {
     /// Replaces `buffer`'s contents with the batch, to be written at this place.
     pub(super) fn encode(&self, format: &SegmentFormat, offset: u64, buffer: &mut Vec<u8>) {
-        let Batch { number, promised, lineage, blank, after, entries, roster } = *self;
+        let Batch { number, promised, lineage, blank, after, entries } = *self;
         let fields = (((number, promised), lineage), ((blank, after), entries));
-        format.frame(offset, buffer, |body| {
-            codec::encode(&fields, body);
-            roster.iter().for_each(|roster| codec::encode(roster, body));
-        });
+        format.frame(offset, buffer, |body| codec::encode(&fields, body));
     }
 }
 
@@ -47,13 +42,12 @@ impl<'a> ReadBatch<'a> {
         Some((Batch::from_body(body, format)?, size))
     }
 
-    pub(super) fn from_body(mut body: &'a [u8], format: &SegmentFormat) -> Option<Self> {
+    pub(super) fn from_body(body: &'a [u8], format: &SegmentFormat) -> Option<Self> {
         if !format.is_current() {
             return format_4::batch(body);
         }
-        let (((number, promised), lineage), ((blank, after), entries)) = codec::take(&mut body)?;
-        let roster = if body.is_empty() { None } else { Some(codec::decode(body)?) };
-        Some(Batch { number, promised, lineage, blank, after, entries, roster })
+        let (((number, promised), lineage), ((blank, after), entries)) = codec::decode(body)?;
+        Some(Batch { number, promised, lineage, blank, after, entries })
     }
 
     /// Whether a node could have written it: its epochs rise, and no count is about to overflow.

@@ -31,7 +31,6 @@ pub(super) fn batch(mut body: &[u8]) -> Option<ReadBatch<'_>> {
     let blank = codec::take(&mut body)?;
     let after = codec::take(&mut body)?;
     let entries = codec::take(&mut body)?;
-    // Only format 4 wrote a roster, and only in some batches.
-    let roster = if body.is_empty() { None } else { Some(codec::decode(body)?) };
-    Some(Batch { number, promised, lineage, blank, after, entries, roster })
+    // In format 4 a roster may follow, which only the making of a machine's first seat reads.
+    Some(Batch { number, promised, lineage, blank, after, entries })
 }

@@ -66,7 +66,7 @@ impl Contents<'_> {
                 rest.split_at(Entry::count_within(rest, config.settings.segment_bytes));
             let format = SegmentFormat::keyed(number, [random(), random()]);
             let offset = format.first_offset() as u64;
-            Batch { number, promised, lineage, blank, after, entries, roster: None }
+            Batch { number, promised, lineage, blank, after, entries }
                 .encode(&format, offset, &mut frame);
             let file = disk.create(&segment_name(number))?;
             file.write(0, &format.header())?;

@@ -22,6 +22,8 @@ pub(crate) enum JobOutput {
     RestoreForgotten(Result<(), DiskError>),
     /// That mark is durable.
     MarkedRestored(Result<(), DiskError>),
+    /// The seat is durable, as it was when the write began.
+    SeatWritten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
     /// A read that was made only to be timed has ended.

@@ -5,9 +5,7 @@ use super::segments::{self, Follows, LogFiles, LogRange, Place, Segment, Segment
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
-use crate::processes::Named;
-use crate::roster::Joined;
-use crate::{Chain, Command, Entry, Epoch, Lineage, Position, Roster};
+use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -25,8 +23,6 @@ pub(crate) struct Log {
     durable: u64,
     /// Whether something other than new entries is waiting to be written.
     dirty: bool,
-    /// The number of the first batch with the present roster, if that has changed since the boot.
-    roster_batch: u64,
     /// The batch being synced, and the last index that it holds.
     syncing: Option<(Place, u64)>,
     /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
@@ -54,7 +50,6 @@ struct Contents {
     starts: Vec<Position>,
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
-    roster: Roster,
     /// The last promise that skipped an era, and where the log ended then. A snapshot ends its use.
     skip: Option<(Epoch, Position)>,
 }
@@ -122,7 +117,6 @@ impl Contents {
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
-        self.roster = batch.roster.unwrap_or(self.roster);
         let follows = if self.contains(batch.after) {
             self.truncate(batch.after);
             Follows::Log
@@ -158,7 +152,6 @@ impl Log {
             contents,
             durable,
             dirty: false,
-            roster_batch: 0,
             syncing: None,
             awaits_snapshot: false,
             unread: None,
@@ -256,14 +249,6 @@ impl Log {
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
-    }
-
-    pub(crate) fn roster(&self) -> &Roster {
-        &self.contents.roster
-    }
-
-    pub(crate) fn is_roster_durable(&self) -> bool {
-        self.roster_batch + u64::from(self.syncing.is_some()) <= self.contents.batch_number
     }
 
     pub(crate) fn promised(&self) -> Epoch {
@@ -390,36 +375,6 @@ impl Log {
         self.dirty = true;
     }
 
-    /// Records that the next entry is the START of a chain that has this directory.
-    pub(crate) fn join(&mut self, epoch: Epoch, place: u64) {
-        self.set_joined(self.roster().joined.after_start(epoch, place));
-    }
-
-    /// Costs a sync only if some node has changed its place.
-    pub(crate) fn note_places(&mut self, places: Named) {
-        if !self.roster().places.has_same_replacements(&places) {
-            self.set_roster(Roster { places, ..*self.roster() });
-        }
-    }
-
-    /// Ends a move, if the START that was logged in the new place is among the `committed` entries.
-    pub(crate) fn settle(&mut self, committed: Position) {
-        if let Joined::Arriving { epoch, place } = self.roster().joined
-            && committed.epoch >= epoch
-        {
-            self.set_joined(Joined::Settled { epoch, place });
-        }
-    }
-
-    fn set_joined(&mut self, joined: Joined) {
-        self.set_roster(Roster { joined, ..*self.roster() });
-    }
-
-    fn set_roster(&mut self, roster: Roster) {
-        (self.contents.roster, self.roster_batch) = (roster, self.contents.batch_number + 1);
-        self.dirty = true;
-    }
-
     pub(crate) fn clear_blank(&mut self) {
         self.contents.blank = false;
         self.dirty = true;
@@ -472,9 +427,9 @@ impl Log {
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
-        let (lineage, roster) = (contents.lineage, Some(contents.roster));
-        let batch = Batch { number, promised, lineage, blank, after, entries, roster };
-        let place = self.segments.write(host, batch, number == self.roster_batch, segment_bytes);
+        let lineage = contents.lineage;
+        let batch = Batch { number, promised, lineage, blank, after, entries };
+        let place = self.segments.write(host, batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;
     }

@@ -139,8 +139,7 @@ impl Segments {
     pub(super) fn write(
         &mut self,
         host: &mut dyn Host,
-        mut batch: Batch<&[Entry]>,
-        is_roster_new: bool,
+        batch: Batch<&[Entry]>,
         segment_bytes: u64,
     ) -> Place {
         let last = self.segments.back().filter(|_| self.open.is_some());
@@ -148,8 +147,6 @@ impl Segments {
             self.begin_segment(host);
         }
         let Segment { format, size: offset } = *self.segments.back().expect("one has been begun");
-        // Any segment may come to be the oldest.
-        batch.roster.take_if(|_| !is_roster_new && offset != HEADER_BYTES as u64);
         batch.encode(&format, offset, &mut self.buffer);
         if self.open.is_some() {
             self.write_buffer(host);

@@ -36,7 +36,7 @@ fn inspect(message: &Message) -> bool {
         Entry::Request { request, .. } => request.node.index() < NODES,
     };
     match message {
-        Message::Heartbeat(status) | Message::Sealed { status, .. } => {
+        Message::Heartbeat { status, .. } | Message::Sealed { status, .. } => {
             assert!(status.route.is_none_or(|route| route.head.max(route.tail).index() < NODES));
         }
         Message::Append { entries, .. } | Message::Fetched { entries, .. } => {

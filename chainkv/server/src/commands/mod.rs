@@ -4,6 +4,7 @@ pub mod backup;
 pub mod cluster;
 pub mod convert;
 pub mod init;
+pub mod moving;
 pub mod recover;
 pub mod relocate;
 pub mod rotate;

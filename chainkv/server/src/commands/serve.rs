@@ -2,12 +2,11 @@
 
 use crate::EXIT_UNABLE;
 use crate::config::NodeFile;
-use crate::machine::LineageFile;
 use anyhow::{Result, ensure};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, Replica, is_half_restored};
-use reprise_host::os::{Log, Setup};
-use reprise_host::{ConnId, Event, Host, Level, Node, NodeId};
+use reprise_host::os::{Log, SeatFile, Setup};
+use reprise_host::{ConnId, DiskError, Event, Host, Level, Node, NodeId};
 use rustix::process::{Pid, Signal, getppid, set_parent_process_death_signal};
 use signal_hook::consts::SIGTERM;
 use std::path::{Path, PathBuf};
@@ -39,10 +38,6 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         ensure!(Pid::as_raw(getppid()) == parent, "the supervisor has already ended");
     }
     let (setup, mut config) = NodeFile::load(&arguments.file)?;
-    let ended = LineageFile::read(&arguments.file, "recovered")?;
-    let served = LineageFile::read(&arguments.file, "served")?;
-    config.served_lineage = served.ids.first().copied();
-    config.ended_lineages = ended.ids.clone();
     let log = Log(setup.node);
     let clients_max = reprise_host::os::clients_max() as u64;
     if clients_max < config.settings.connections_max {
@@ -62,11 +57,12 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
     signal_hook::flag::register_conditional_shutdown(SIGTERM, 0, is_booting.clone())?;
     signal_hook::flag::register_conditional_default(SIGTERM, is_terminated.clone())?;
     signal_hook::flag::register(SIGTERM, is_terminated.clone())?;
-    let Err(error) =
-        reprise_host::os::run(&setup, |host| match boot(host, &arguments.file, &setup, config) {
+    let seat = crate::seat::locate(&arguments.file, &setup);
+    let Err(error) = reprise_host::os::run_with_seat(&setup, seat.clone(), |host| {
+        match boot(host, &arguments.file, &setup, &seat, config) {
             Ok(replica) => {
                 is_booting.store(false, Ordering::SeqCst);
-                Some(Server { replica, is_terminated, ended, served })
+                Some(Server { replica, is_terminated })
             }
             // A restart would not help, so the usual exit status would mislead.
             Err(StorageError::Foreign(why)) => {
@@ -78,7 +74,8 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
                 Replica::stop(host, &error);
                 None
             }
-        });
+        }
+    });
     Log::flush();
     Err(error.into())
 }
@@ -87,16 +84,22 @@ fn boot(
     host: &mut dyn Host,
     file: &Path,
     setup: &Setup,
-    mut config: Config,
+    seat: &SeatFile,
+    config: Config,
 ) -> Result<Replica, StorageError> {
     if is_half_restored(&*host.disk())? {
         let why = "a restore into the data directory was interrupted; run `chainkv restore` again";
         return Err(StorageError::Foreign(why.into()));
     }
+    if super::moving::is_moving(&*host.disk())? {
+        let why =
+            "the data directory is being moved; run `chainkv move in` for exactly one copy of it";
+        return Err(StorageError::Foreign(why.into()));
+    }
     let report = |what: &str| Log(config.node).warn(format_args!("{what}"));
     chainkv_old_formats::upgrade(&host.disk(), &config, &mut || host.random(), &report)?;
-    config.place = crate::place::find(file, setup, host.random())
-        .map_err(|error| StorageError::Foreign(format!("{error:#}")))?;
+    crate::seat::upgrade(seat, file, setup, &*host.disk())
+        .map_err(|error| DiskError::Io(format!("{error:#}")))?;
     host.raise_unsent_max(config.settings.client_bytes as usize);
     Replica::try_boot(host, config)
 }
@@ -105,8 +108,6 @@ fn boot(
 struct Server {
     replica: Replica,
     is_terminated: Arc<AtomicBool>,
-    ended: LineageFile,
-    served: LineageFile,
 }
 
 impl Node for Server {
@@ -115,12 +116,6 @@ impl Node for Server {
             self.replica.begin_stop(host);
         }
         self.replica.handle(host, event);
-        // This waits for the disk once in each recovery, so that the chain does not run ahead of it.
-        let served = self.served.keep(self.replica.served_lineage().into_iter());
-        let ended = self.replica.ended_lineages().map_or(Ok(()), |ids| self.ended.keep(ids));
-        if let Err(error) = served.and(ended) {
-            host.log(Level::Warn, format_args!("only the data records the recovery: {error:#}"));
-        }
         if self.replica.has_stopped() {
             host.log(Level::Info, format_args!("exiting: stopped by SIGTERM"));
             Log::flush();

@@ -77,9 +77,11 @@ impl Availability {
     }
 
     pub fn heartbeat(&mut self, chains: &Chains, from: NodeId, bytes: &[u8]) {
-        let may_wait = chains.has_old_disk() || chains.has_had_two_processes();
+        let may_wait = chains.has_old_disk() || chains.has_had_spare;
         match may_wait.then(|| Message::decode(bytes)).flatten() {
-            Some(Message::Heartbeat(status)) => self.waits.heard(from, Some(status)),
+            Some(Message::Heartbeat { status, seat }) => {
+                self.waits.heard(from, Some((status, seat)))
+            }
             _ => self.waits.heard(from, None),
         }
     }

@@ -25,15 +25,26 @@ pub struct Chains {
     machines: [Machine; NODES],
     /// The processes of replaced machines, each with its machine, and whether it runs.
     replaced: Vec<(BootId, NodeId, bool)>,
-    /// For each node and each of its places, the highest epoch whose CONFIRM named it there.
-    named: BTreeMap<(NodeId, u64), Epoch>,
+    /// Each process that a CONFIRM has named, in the order in which that happened.
+    named: Vec<Naming>,
     boot_or_exit_at: Span,
     left_to_mend_at: Span,
     /// Whether an operator has ever stopped a node.
     pub has_had_planned_stop: bool,
+    /// Whether a spare has ever replaced a machine, even one that was down.
+    pub has_had_spare: bool,
     /// Whether a gateway has ever submitted a client's write.
     has_had_request: bool,
     recovery: Recovery,
+}
+
+/// That the CONFIRM of a chain named a process in its quorum.
+pub(super) struct Naming {
+    pub process: Member,
+    pub epoch: Epoch,
+    /// The lineage in which the chain was to serve.
+    pub lineage: LineageId,
+    pub is_member: bool,
 }
 
 /// How far the latest forced recovery has got.
@@ -54,6 +65,8 @@ enum Recovery {
 #[derive(Default)]
 struct Machine {
     running: Option<BootId>,
+    /// Every process that has run on it.
+    boots: Vec<BootId>,
     booted_at: Span,
     /// The last process that began a planned stop.
     stopping: Option<BootId>,
@@ -145,18 +158,12 @@ impl Chains {
             || self.replaced.contains(&(member.boot, machine, true))
     }
 
-    /// Whether a process has ever run on a replaced machine.
-    pub fn has_had_two_processes(&self) -> bool {
-        !self.replaced.is_empty()
-    }
-
-    /// Whether a CONFIRM of a later epoch than this has named the node in another place than this.
-    pub fn was_named_elsewhere(&self, node: NodeId, (epoch, place): (Epoch, u64)) -> bool {
-        self.named.iter().any(|(it, &named_in)| it.0 == node && it.1 != place && named_in > epoch)
-    }
-
-    pub fn last_naming(&self, node: NodeId, place: u64) -> Option<Epoch> {
-        self.named.get(&(node, place)).copied()
+    /// The namings of processes on machines that spares have replaced.
+    pub(super) fn namings_of_replaced(&self) -> impl Iterator<Item = &Naming> {
+        let is_replaced = |Naming { process, .. }: &&Naming| {
+            !self.machines[process.node.index()].boots.contains(&process.boot)
+        };
+        self.named.iter().filter(is_replaced)
     }
 
     pub fn may_be_blank(&self, node: NodeId) -> bool {
@@ -321,11 +328,13 @@ impl Chains {
                 self.losses.lineages.inherited.insert(epoch, log);
                 self.picked.insert(epoch, (lineage, world.now()));
             }
-            CheckEvent::PlacesNamed { epoch, places } => {
-                for &place in places {
-                    let highest = self.named.entry(place).or_default();
-                    *highest = (*highest).max(*epoch);
-                }
+            &CheckEvent::ConfirmSent { ref chain, ref quorum, lineage } => {
+                self.named.extend(quorum.iter().map(|&process| Naming {
+                    process,
+                    epoch: chain.epoch,
+                    lineage,
+                    is_member: chain.members.contains(&process),
+                }));
             }
             CheckEvent::LineageBegun(lineage) => {
                 self.picked.entry(lineage.epoch).or_default().0 = lineage.id;
@@ -354,6 +363,7 @@ impl Chains {
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
                 (machine.running, machine.booted_at) = (Some(*boot), world.now());
+                machine.boots.push(*boot);
                 machine.corrupt &= !machine.found_damage;
                 if !machine.corrupt {
                     machine.sound_boots.push(*boot);
@@ -365,10 +375,10 @@ impl Chains {
 
     /// A machine that a spare has replaced can still begin a chain or a lineage for the others.
     pub fn emitted_by_replaced(&mut self, world: &dyn Inspector, node: NodeId, event: &CheckEvent) {
-        use CheckEvent::{Booted, ChainPicked, ChainStarted, LineageBegun, PlacesNamed, Submitted};
+        use CheckEvent::{Booted, ChainPicked, ChainStarted, ConfirmSent, LineageBegun, Submitted};
         match event {
             ChainPicked { .. }
-            | PlacesNamed { .. }
+            | ConfirmSent { .. }
             | LineageBegun(_)
             | ChainStarted(_)
             | CheckEvent::StartCommitted(_)
@@ -379,6 +389,8 @@ impl Chains {
     }
 
     pub(super) fn replace(&mut self, node: NodeId, old: NodeId) {
+        self.has_had_spare = true;
+        self.machines[node.index()].boots.clear();
         self.replaced.extend(self.machines[node.index()].running.map(|boot| (boot, old, true)));
     }
 
@@ -477,16 +489,23 @@ fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_
 }
 
 #[test]
-fn spares_excuse_a_wait_only_from_the_naming_of_their_old_machines_until_they_rejoin() {
-    use chainkv_core::{Joined, Status, Wait};
+fn a_replaced_machine_excuses_a_wait_only_until_a_chain_without_it_is_known_to_have_committed() {
+    use chainkv_core::{Origin, Roll, Seat, Status, Wait};
     let epoch = |counter| Epoch { counter, ..Epoch::default() };
-    for (old_named_in, is_excused) in [(1, false), (3, true)] {
-        let (mut chains, mut waits) = (Chains::default(), super::Waits::default());
-        chains.replaced.push((BootId(1), NodeId(5), true));
-        chains.named.extend((0..3).map(|node| ((NodeId(node), 0), epoch(old_named_in))));
-        let joined = Joined::Settled { epoch: epoch(2), place: 1 };
-        let spare = Status { place: 1, joined, ..Status::default() };
-        (0..5).for_each(|node| waits.heard(NodeId(node), Some(spare)));
-        assert_eq!(waits.is_documented(Wait::BlankDisks, &chains), is_excused);
+    let lineage = LineageId::default();
+    for (named_in, is_member, is_excused) in
+        [(1, true, false), (2, true, true), (3, true, true), (3, false, false)]
+    {
+        let mut chains = Chains::default();
+        let process = Member { node: NodeId(4), boot: BootId(1) };
+        chains.named.push(Naming { process, epoch: epoch(named_in), lineage, is_member });
+        let roll = Roll { lineage, origin: Origin::Commit(epoch(2)), signatures: Vec::new() };
+        let seat = Seat { rolls: vec![roll], ..Seat::default() };
+        let mut waits = super::Waits::default();
+        (0..5).for_each(|node| {
+            waits.heard(NodeId(node), Some((Status::default(), Some(seat.clone()))))
+        });
+        assert_eq!(waits.is_documented(Wait::ReplacedProcess, &chains), is_excused);
+        assert!(!waits.is_documented(Wait::BlankDisks, &chains));
     }
 }

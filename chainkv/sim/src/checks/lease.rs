@@ -174,7 +174,7 @@ impl Leases {
     /// A tail that tells of a later promise has given its lease up.
     pub fn heartbeat(&mut self, node: NodeId, bytes: &[u8]) {
         self.tails[node.index()].held.take_if(|round| {
-            matches!(Message::decode(bytes), Some(Message::Heartbeat(it)) if it.promised > round.epoch)
+            matches!(Message::decode(bytes), Some(Message::Heartbeat { status, .. }) if status.promised > round.epoch)
         });
     }
 

@@ -104,7 +104,7 @@ impl Checks {
                 self.membership.sealed(world, from, status.promised);
             }
             Some(Message::Fetch { last, .. }) => self.rebuilds.fetches_after(from, last.index),
-            Some(Message::Confirm { chain, quorum, forks: false, .. }) => {
+            Some(Message::Confirm { chain, quorum, child: None, .. }) => {
                 self.availability.quorum_named(&self.chains, chain.epoch, &quorum)
             }
             Some(Message::Confirmed { epoch }) => self.membership.confirmed(from, epoch)?,

@@ -5,60 +5,85 @@
 //! cases, so a store that waits in any other misses its deadline.
 
 use super::Chains;
+use super::chains::Naming;
 use super::lineages::Lineages;
-use chainkv_core::{Lineage, NODES, Status, Wait};
+use chainkv_core::{Lineage, NODES, Origin, Roll, Seat, Status, Wait};
 use reprise::NodeId;
 
-/// Each running process's latest heartbeat since faults stopped, for what its disk holds.
+/// Each running process's latest heartbeat since faults stopped, for what its disk and its seat hold.
 #[derive(Default)]
-pub struct Waits([Option<Status>; NODES]);
+pub struct Waits([Option<(Status, Option<Seat>)>; NODES]);
 
 impl Waits {
-    pub fn heard(&mut self, node: NodeId, status: Option<Status>) {
-        self.0[node.index()] = status;
+    pub fn heard(&mut self, node: NodeId, heartbeat: Option<(Status, Option<Seat>)>) {
+        self.0[node.index()] = heartbeat;
     }
 
     fn nodes(&self) -> impl Iterator<Item = (NodeId, &Status)> {
-        (0..).map(NodeId).zip(&self.0).filter_map(|(node, it)| Some((node, it.as_ref()?)))
+        (0..).map(NodeId).zip(&self.0).filter_map(|(node, it)| Some((node, &it.as_ref()?.0)))
     }
 
     pub fn has_two_lineages(&self) -> bool {
         self.nodes().zip(self.nodes().skip(1)).any(|(a, b)| a.1.lineage.id != b.1.lineage.id)
     }
 
-    /// Whether this is a spare that no disk knows to have taken over, so that its old machine is absent.
-    fn is_untried_spare(&self, node: NodeId, disk: &Status, chains: &Chains) -> bool {
-        let started = self.nodes().map(|(_, it)| it.last_position.epoch).max();
-        let named = chains.last_naming(node, disk.place);
-        let took_over = named.filter(|_| named <= started && !chains.has_old_disk());
-        (disk.joined.last().is_none() || disk.restored)
-            && chains.was_named_elsewhere(node, (took_over.unwrap_or_default(), disk.place))
+    /// Whether a machine has last served in a history that the data of some node does not go on from.
+    fn has_served_elsewhere(&self) -> bool {
+        let is_foreign = |roll: &Roll| {
+            let goes_on = |lineage: &Lineage| {
+                lineage.id == roll.lineage
+                    || lineage.ancestors.iter().any(|it| it.id == roll.lineage)
+            };
+            roll.origin != Origin::Recovery && self.nodes().any(|(_, it)| !goes_on(&it.lineage))
+        };
+        self.rolls().any(is_foreign)
+    }
+
+    /// Whether a machine that is gone was picked for a chain, and no later chain is known to have served.
+    fn lacks_machine(&self, chains: &Chains) -> bool {
+        let Some(lineage) = self.nodes().next().map(|(_, status)| status.lineage.id) else {
+            return false;
+        };
+        let own_rolls = self.rolls().filter(|roll| roll.lineage == lineage);
+        let origin = own_rolls.map(|roll| roll.origin).max().unwrap_or(Origin::Unproven);
+        let is_open = |naming: &Naming| {
+            if naming.lineage == lineage {
+                return Origin::Commit(naming.epoch) >= origin;
+            }
+            // Another lineage matters only to a machine that took part in it, and an ancestor only
+            // until this one has served.
+            let is_ancestor = chains.losses.lineages.kept_of(lineage, naming.lineage).is_some();
+            self.rolls().any(|roll| roll.lineage == naming.lineage)
+                && !(is_ancestor && matches!(origin, Origin::Commit(_)))
+        };
+        chains.namings_of_replaced().any(|naming| naming.is_member && is_open(naming))
+    }
+
+    fn rolls(&self) -> impl Iterator<Item = &Roll> {
+        self.0.iter().flatten().flat_map(|(_, seat)| seat).flat_map(|seat| &seat.rolls)
     }
 
     fn has_three_voters(&self, chains: &Chains) -> bool {
         let votes = |&(node, it): &(NodeId, &Status)| {
-            it.voted_in.is_some_and(|epoch| !chains.was_named_elsewhere(node, (epoch, it.place)))
+            let mut rivals =
+                chains.namings_of_replaced().filter(|rival| rival.process.node == node);
+            it.voted_in.is_some_and(|epoch| rivals.all(|rival| rival.epoch <= epoch))
         };
         let lineages = || self.nodes().filter(votes).map(|(_, it)| it.lineage.id);
         lineages().any(|one| lineages().filter(|&it| it == one).count() > NODES / 2)
     }
 
     pub fn is_documented(&self, wait: Wait, chains: &Chains) -> bool {
-        let disks: Vec<_> = self.0.iter().flatten().collect();
+        let disks: Vec<_> = self.nodes().map(|(_, status)| status).collect();
         // A `recover --keep` or a restore that did not finish must be run again.
         let is_marked = chains.losses.has_recover_run() && disks.iter().any(|it| it.restored);
         let is_uncounted = |&(node, disk): &(NodeId, &Status)| {
-            let has_moved = disk.joined.last().is_some_and(|(_, place)| place != disk.place);
-            is_replaced(node, disk, chains)
-                || (has_moved && chains.may_be_blank(node))
-                || ((disk.blank || disk.restored) && (is_marked || chains.may_be_blank(node)))
+            (disk.blank || disk.restored) && (is_marked || chains.may_be_blank(node))
         };
         let lacks_disks = self.nodes().filter(is_uncounted).count() > NODES / 2;
         match wait {
             Wait::ReplacedProcess | Wait::BlankDisks if self.has_three_voters(chains) => false,
-            Wait::ReplacedProcess => self.nodes().any(|(node, it)| {
-                has_rival(node, it, chains) || self.is_untried_spare(node, it, chains)
-            }),
+            Wait::ReplacedProcess => self.lacks_machine(chains) || self.has_served_elsewhere(),
             _ if disks.len() < NODES => false,
             Wait::BlankDisks => lacks_disks,
             Wait::Split => {
@@ -73,17 +98,6 @@ impl Waits {
             Wait::AbsentNodes | Wait::FullDisk | Wait::OnlyCopies => false,
         }
     }
-}
-
-/// A spare is itself replaced if the old machine was named again, until it rejoins.
-fn is_replaced(node: NodeId, disk: &Status, chains: &Chains) -> bool {
-    disk.joined.last().is_some_and(|it| chains.was_named_elsewhere(node, it))
-}
-
-/// A disk that has moved is not its own replacement.
-fn has_rival(node: NodeId, disk: &Status, chains: &Chains) -> bool {
-    let is_elsewhere = |(epoch, _)| chains.was_named_elsewhere(node, (epoch, disk.place));
-    is_replaced(node, disk, chains) && disk.joined.last().is_some_and(is_elsewhere)
 }
 
 fn is_undecidable(disks: &[&Status], tree: &Lineages) -> bool {

@@ -93,7 +93,7 @@ impl Operator {
     pub fn reads_heartbeats(&self, chains: &Chains, now: Span) -> bool {
         now >= self.calm_at
             && !self.saw_whole_chain
-            && (chains.may_be_split() || chains.has_had_two_processes())
+            && (chains.may_be_split() || chains.has_had_spare)
     }
 
     /// What the nodes last said that they wait for.

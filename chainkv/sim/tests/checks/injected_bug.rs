@@ -256,6 +256,10 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
         self.in_place_of(bytes).iter().for_each(|bytes| self.host.send(to, bytes));
     }
 
+    fn read_seat(&mut self) -> Result<Vec<u8>, reprise::DiskError> {
+        self.host.read_seat()
+    }
+
     fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
         self.in_place_of(bytes).iter().for_each(|bytes| self.host.send_expedited(to, bytes));
     }

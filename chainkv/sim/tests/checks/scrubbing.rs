@@ -29,7 +29,7 @@ impl InjectedBug for Rots {
 
     /// After about 15 s, it changes the largest such file. The next checkpoint is far off by then.
     fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
-        self.heartbeats += u32::from(matches!(message, Message::Heartbeat(_)));
+        self.heartbeats += u32::from(matches!(message, Message::Heartbeat { .. }));
         let (victims, prefix) = VICTIMS.lock().unwrap().clone();
         if self.heartbeats == 120 && victims.contains(&self.me) {
             VICTIMS.lock().unwrap().0.retain(|&node| node != self.me);

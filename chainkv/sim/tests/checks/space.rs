@@ -31,7 +31,7 @@ struct Counts {
 impl InjectedBug for Counts {
     fn receive(&mut self, _: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
         // The head would slow the writes down for the copy, which would then outlast few checkpoints.
-        if let Message::Heartbeat(status) = &mut message {
+        if let Message::Heartbeat { status, .. } = &mut message {
             status.copy_rate = 0;
         }
         if let Message::SnapshotFetch { .. } = message {

@@ -86,7 +86,7 @@ fn create_durably(path: &Path) -> io::Result<()> {
     fs::File::open(parent)?.sync_all()
 }
 
-fn disk_error(error: impl Into<io::Error>) -> DiskError {
+pub(super) fn disk_error(error: impl Into<io::Error>) -> DiskError {
     let error = error.into();
     match error.kind() {
         ErrorKind::NotFound => DiskError::NotFound,

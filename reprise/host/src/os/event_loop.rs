@@ -5,7 +5,7 @@ use crate::os::host::RealHost;
 use crate::os::peers::Inbound;
 use crate::os::socket::{Listener, Source};
 use crate::os::tls::HEADROOM;
-use crate::os::{Directory, HostError, Setup};
+use crate::os::{Directory, HostError, SeatFile, Setup};
 use crate::{ConnId, Event, Host, Instant, Level, Node, Span};
 use mio::{Events, Poll};
 use std::convert::Infallible;
@@ -26,9 +26,19 @@ const ACCEPTS_MAX: usize = 64;
 
 /// Runs the node that `boot` makes, until it ends the process with [`Host::exit`].
 ///
-/// Nothing needs doing at shutdown, since a node must survive being killed.
+/// Nothing needs doing at shutdown, since a node must survive being killed. The node's
+/// [seat](Host::read_seat) is kept with its data, so the loss of that looks like a new machine.
 pub fn run<N: Node>(
     setup: &Setup,
+    boot: impl FnOnce(&mut dyn Host) -> Option<N>,
+) -> Result<Infallible, HostError> {
+    run_with_seat(setup, SeatFile::inside(&setup.directory), boot)
+}
+
+/// The same, with the seat in a place of your choice.
+pub fn run_with_seat<N: Node>(
+    setup: &Setup,
+    seat: SeatFile,
     boot: impl FnOnce(&mut dyn Host) -> Option<N>,
 ) -> Result<Infallible, HostError> {
     let disk = Arc::new(Directory::lock(&setup.directory)?);
@@ -36,7 +46,7 @@ pub fn run<N: Node>(
     let (clients, peers) = (setup.listen, setup.peer_listen);
     let for_peers = Listener::bind(peers, poll.registry(), Source::PeerListener)?;
     let for_clients = Listener::bind(clients, poll.registry(), Source::ClientListener)?;
-    let mut host = RealHost::new(setup, disk, for_clients, poll.registry())?;
+    let mut host = RealHost::new(setup, disk, seat, for_clients, poll.registry())?;
     host.log
         .line(Level::Info, format_args!("listening for clients on {clients}, peers on {peers}"));
     let node = boot(&mut host).expect("a node that cannot boot exits");
@@ -55,7 +65,8 @@ pub fn run_tool<N: Node, E>(
     is_over: impl Fn(&N) -> bool,
 ) -> Result<Result<N, E>, HostError> {
     let (disk, poll) = (Arc::new(Directory::lock(&setup.directory)?), Poll::new()?);
-    let mut host = RealHost::new(setup, disk, Listener::NONE, poll.registry())?;
+    let seat = SeatFile::inside(&setup.directory);
+    let mut host = RealHost::new(setup, disk, seat, Listener::NONE, poll.registry())?;
     host.is_quiet = true;
     let node = match begin(&mut host) {
         Ok(node) => node,

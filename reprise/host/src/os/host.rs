@@ -6,10 +6,10 @@ use crate::os::log::Log;
 use crate::os::peers::Outbound;
 use crate::os::socket::{Listener, Source};
 use crate::os::workers::Workers;
-use crate::os::{EXIT_TO_RESTART, Setup};
+use crate::os::{EXIT_TO_RESTART, SeatFile, Setup};
 use crate::{
-    ConnId, CutOff, Disk, Event, File, Host, Instant, Instruments, Job, JobHost, Level, NodeId,
-    Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, Event, File, Host, Instant, Instruments, Job, JobHost, Level,
+    NodeId, Span, TimerId, WallTime,
 };
 use mio::{Registry, Waker};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -21,6 +21,7 @@ pub struct RealHost {
     /// Whether the handlers' log lines are dropped.
     pub is_quiet: bool,
     pub disk: Arc<dyn Disk>,
+    pub seat: Arc<SeatFile>,
     pub registry: Registry,
     pub timers: Timers,
     pub outbound: Outbound,
@@ -32,6 +33,7 @@ impl RealHost {
     pub fn new(
         setup: &Setup,
         disk: Arc<dyn Disk>,
+        seat: SeatFile,
         for_clients: Listener,
         registry: &Registry,
     ) -> io::Result<RealHost> {
@@ -40,6 +42,7 @@ impl RealHost {
             log,
             is_quiet: false,
             disk,
+            seat: Arc::new(seat),
             registry: registry.try_clone()?,
             timers: Timers::default(),
             outbound: Outbound::new(setup),
@@ -152,6 +155,10 @@ impl Host for RealHost {
         self.disk.clone()
     }
 
+    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError> {
+        self.seat.read()
+    }
+
     fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
         let file = file.clone();
         self.workers.start(move || Event::Synced { token, result: file.sync() });
@@ -166,7 +173,8 @@ impl Host for RealHost {
     }
 
     fn spawn(&mut self, job: Job) {
-        let mut host = RealJobHost { log: self.log, disk: self.disk.clone() };
+        let mut host =
+            RealJobHost { log: self.log, disk: self.disk.clone(), seat: self.seat.clone() };
         self.workers.start(move || Event::JobDone(job(&mut host)));
     }
 
@@ -198,11 +206,16 @@ impl Instruments for RealHost {
 struct RealJobHost {
     log: Log,
     disk: Arc<dyn Disk>,
+    seat: Arc<SeatFile>,
 }
 
 impl JobHost for RealJobHost {
     fn disk(&mut self) -> Arc<dyn Disk> {
         self.disk.clone()
+    }
+
+    fn write_seat(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.seat.write(bytes)
     }
 }
 

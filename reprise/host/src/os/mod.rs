@@ -13,6 +13,7 @@ mod event_loop;
 mod host;
 mod log;
 mod peers;
+mod seat;
 mod socket;
 mod tls;
 mod verifier;
@@ -20,9 +21,10 @@ mod workers;
 
 pub use descriptors::clients_max;
 pub use disk::Directory;
-pub use event_loop::{run, run_tool};
+pub use event_loop::{run, run_tool, run_with_seat};
 pub use log::Log;
 pub use peers::Addresses;
+pub use seat::{SeatFile, replace_file};
 pub use socket::connect;
 pub use tls::{Tls, trusting};
 

@@ -11,8 +11,8 @@ use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Observation, Rng, afterlife};
 use reprise_host::{
-    ConnId, CutOff, Disk, File, Host, Instant, Instruments, Job, JobHost, Level, Machine, NodeId,
-    Party, Site, SocketId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level,
+    Machine, NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
@@ -428,6 +428,10 @@ impl Host for Context<'_, '_> {
         self.world.machine(self.node).directory.clone()
     }
 
+    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError> {
+        Ok(self.seat_bytes())
+    }
+
     fn sync(&mut self, file: &Arc<dyn File>, token: u64) {
         if self.step() {
             self.begin_sync(file, token, None);
@@ -471,6 +475,11 @@ impl Host for Context<'_, '_> {
 impl JobHost for Context<'_, '_> {
     fn disk(&mut self) -> Arc<dyn Disk> {
         Host::disk(self)
+    }
+
+    fn write_seat(&mut self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.replace_seat(bytes);
+        Ok(())
     }
 }
 

@@ -85,6 +85,7 @@ pub(crate) struct Machine {
     pub volatile_state: Option<Arc<dyn Any + Send + Sync>>,
     pub mount: Arc<Mount>,
     pub directory: Arc<dyn Disk>,
+    pub seat: super::seat::Seat,
     pub stray_write: Option<StrayWrite>,
     pub jobs: Vec<PendingJob>,
     pub late_writes: Vec<super::background_io::LateWrite>,
@@ -171,6 +172,7 @@ impl Machine {
             threads: Default::default(),
             directory: mount.directory(),
             mount,
+            seat: Default::default(),
             stray_write: None,
             jobs: Vec::new(),
             late_writes: Vec::new(),
@@ -207,6 +209,7 @@ impl Machine {
         self.mount = Mount::new(drive);
         self.mount.drive().instructions.killed_at = self.killed_at;
         self.directory = self.mount.directory();
+        self.seat.end_write(now);
         self.power = Power::Idle;
         self.life += 1;
         (self.blocked, self.was_paused, self.held_until) = (false, false, 0);

@@ -28,6 +28,7 @@ mod resources;
 mod roles;
 mod sampling;
 mod scheduling;
+mod seat;
 mod set_up;
 mod sites;
 mod spares;

@@ -6,16 +6,16 @@ use crate::protocol::Protocol;
 use crate::protocol::catch_up::Need;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::replication::Membership;
-use crate::{Chain, Epoch, Member, Message, Position, Processes};
+use crate::{Chain, Epoch, LineageId, Member, Message, Position, Processes};
 use reprise_host::{NodeId, buggify, sometimes};
 
 /// The reply that a node has yet to send to the proposer of the epoch that it has promised.
 pub(super) enum PendingReply {
-    /// Its status, once the promise and every pending append are durable.
+    /// Its status, once the promise, its signature and every pending append are durable.
     Report { proposer: NodeId },
     /// Its confirmation as a member of `chain`, once it holds exactly `log`.
     Join { chain: Chain, log: Position },
-    /// Its confirmation from outside the chain, once the quorum's places are durable.
+    /// Its confirmation from outside the chain, once the roll is durable.
     Confirm { head: NodeId },
 }
 
@@ -58,6 +58,7 @@ impl Protocol {
         }
         if self.membership.is_none() && self.reconfiguration.pending_reply.is_none() {
             self.health.peers.note_proposer(from);
+            self.seat.change(|seat| seat.sign(self.me.boot, epoch));
             self.reconfiguration.pending_reply = Some(PendingReply::Report { proposer: from });
         }
     }
@@ -71,27 +72,28 @@ impl Protocol {
         quorum: &[Member],
         log: Position,
         processes: &Processes,
-        forks: bool,
+        child: Option<LineageId>,
     ) {
         if chain.epoch != self.store.log.promised() || !quorum.contains(&self.me) {
             sometimes!(io.host, "confirm.refused");
             return;
         }
         self.processes.merge(processes);
-        self.reconfiguration.has_confirmed_fork = forks;
-        if forks {
+        self.reconfiguration.has_confirmed_fork = child.is_some();
+        if child.is_some() {
             // This process may never hear whether the new lineage began. With its vote, the absent
             // nodes could carry on the old one as well.
             self.voted_in = None;
         } else {
             quorum.iter().for_each(|&process| self.processes.note(chain.epoch, process));
         }
-        self.store.log.note_places(self.processes.places);
+        let lineage = child.unwrap_or(self.lineage().id);
+        self.seat.change(|seat| seat.confirm(&chain, lineage, child.is_some()));
         if self.membership.is_none() && chain.members.contains(&self.me) {
             sometimes!(io.host, self.store.log.last() < log, "confirm.needs_copying");
             self.reconfiguration.pending_reply = Some(PendingReply::Join { chain, log });
             self.catch_up.wake();
-        } else if self.membership.is_none() && !self.store.log.is_roster_durable() {
+        } else if self.membership.is_none() && !self.seat.is_durable() {
             self.reconfiguration.pending_reply =
                 Some(PendingReply::Confirm { head: chain.route().head });
         } else if !buggify!(io.host, "confirm.ignore") {
@@ -103,7 +105,8 @@ impl Protocol {
         let now = io.host.now();
         let (status, processes) = (self.status(now), self.processes.clone().into());
         let unrenewed_ms = (now.since(self.renewed_at).min(LEASE_WAIT).as_micros() / 1_000) as u32;
-        io.send(proposer, Message::Sealed { status, processes, unrenewed_ms });
+        let seat = self.seat.get().clone();
+        io.send(proposer, Message::Sealed { status, seat, processes, unrenewed_ms });
     }
 
     /// This node's copy has moved on. A proposer that waits for it sees only what it sends itself, so
@@ -132,9 +135,10 @@ impl Protocol {
     }
 
     pub(in crate::protocol) fn advance_pending_reply(&mut self, io: &mut Io<'_>) {
-        if let Some(PendingReply::Confirm { head }) = self.reconfiguration.pending_reply
-            && self.store.log.is_roster_durable()
-        {
+        if !self.seat.is_durable() {
+            return;
+        }
+        if let Some(PendingReply::Confirm { head }) = self.reconfiguration.pending_reply {
             self.reconfiguration.pending_reply = None;
             io.send(head, Message::Confirmed { epoch: self.store.log.promised() });
         }

@@ -13,13 +13,13 @@ use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, PROPOSAL_TIMEOUT, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
-use crate::{BootId, CheckEvent, NODES, Position, Slowness, Status};
+use crate::{BootId, CheckEvent, NODES, Position, Seat, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
-use core::iter;
 use proposer::{Phase, Proposal};
-use quorum::{can_be_forced, is_quorum};
+use quorum::{NoQuorum, Quorum, can_be_forced, find_quorum};
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
+use smallvec::SmallVec;
 
 /// This node's part in a chain change, its own or another's.
 #[derive(Default)]
@@ -36,6 +36,8 @@ pub(super) struct Reconfiguration {
     has_confirmed_fork: bool,
     /// The tick at which it last told a proposer that its copy had moved on.
     copy_reported_at: Option<u64>,
+    /// The seat that each peer last sent with a heartbeat, and its process then.
+    heard_seats: [Option<(BootId, Seat)>; NODES],
 }
 
 impl Reconfiguration {
@@ -331,9 +333,34 @@ impl Protocol {
 
     /// Sealing without a quorum would stop a chain that might otherwise recover.
     pub(super) fn sees_quorum(&self, now: Instant) -> bool {
-        let mine = self.status(now);
-        let nodes = self.health.peers.reachable(now).chain(iter::once((self.me.node, &mine)));
-        is_quorum(nodes, &self.processes)
+        self.quorum_in_sight(now).is_ok()
+    }
+
+    /// What a proposal would find, by the heartbeats. Those may be stale, so only sealed reports decide.
+    pub(super) fn quorum_in_sight(&self, now: Instant) -> Result<Quorum, NoQuorum> {
+        let own = self.status(now);
+        let nodes = self.health.peers.reachable(now).chain([(self.me.node, &own)]);
+        let nodes: SmallVec<[_; NODES]> = nodes.collect();
+        find_quorum(&nodes, &self.processes, |node| self.heard_seat(node))
+    }
+
+    /// The seat of the process that this node takes for `node`.
+    pub(super) fn heard_seat(&self, node: NodeId) -> Option<&Seat> {
+        if node == self.me.node {
+            return Some(self.seat.get());
+        }
+        let (boot, seat) = self.reconfiguration.heard_seats[node.index()].as_ref()?;
+        self.is_latest_process(node, *boot).then_some(seat)
+    }
+
+    pub(super) fn hear_seat(&mut self, from: NodeId, status: &Status, seat: Option<Seat>) {
+        if self.is_latest_process(from, status.boot) {
+            self.reconfiguration.heard_seats[from.index()] = seat.map(|seat| (status.boot, seat));
+        }
+    }
+
+    fn is_latest_process(&self, node: NodeId, boot: BootId) -> bool {
+        self.health.peers.latest(node).is_some_and(|(status, _)| status.boot == boot)
     }
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.

@@ -5,8 +5,7 @@
 //! left of a quorum here is still a quorum.
 
 use super::Reason;
-use super::proposer::Phase;
-use super::quorum::is_quorum;
+use super::proposer::{Phase, Proposal};
 use super::selection::{Report, is_in, is_ready, member};
 use crate::chain::MAJORITY;
 use crate::io::{Io, warning};
@@ -33,7 +32,9 @@ impl Protocol {
             if late.iter().any(|&(node, _)| self.health.is_crossing(self.me.node, node, now)) {
                 return;
             }
-            if waited >= allowed && self.are_enough(&prompt) && !self.health.should_step_aside(now)
+            if waited >= allowed
+                && self.are_enough(proposal, &prompt)
+                && !self.health.should_step_aside(now)
             {
                 sometimes!(io.host, "proposal.goes_on_without_late_node");
                 late.iter().for_each(|it| self.health.distrust.add(member(it), now));
@@ -80,10 +81,10 @@ impl Protocol {
     }
 
     /// Whether these nodes, with this one among them, can form a chain promptly by themselves.
-    fn are_enough(&self, nodes: &[Report]) -> bool {
+    fn are_enough(&self, proposal: &Proposal, nodes: &[Report]) -> bool {
         let best = nodes.iter().map(|(_, status)| status.last_position).max().unwrap_or_default();
         nodes.iter().any(|&(node, _)| node == self.me.node)
-            && is_quorum(nodes.iter().map(|(node, status)| (*node, status)), &self.processes)
+            && proposal.find_quorum(nodes, &self.processes).is_ok()
             && nodes.iter().filter(|it| is_ready(it, best, &self.store)).count() >= MAJORITY
     }
 
@@ -105,7 +106,7 @@ impl Protocol {
         };
         let members = rest.iter().filter(stays).count();
         rest.retain(|it| it.0 == io.me || !self.is_on_probation(it, members, now));
-        if rest.len() < proposal.reports.len() && self.are_enough(&rest) {
+        if rest.len() < proposal.reports.len() && self.are_enough(proposal, &rest) {
             sometimes!(io.host, "proposal.leaves_out_node_on_probation");
             self.reconfiguration.proposal.as_mut().expect("checked above").reports = rest;
         }

@@ -2,11 +2,11 @@
 //! most advanced log, send CONFIRM, wait until any old lease has expired, and append START.
 //!
 //! A quorum is three voters, or all five nodes. Three voters include a running process from every
-//! earlier chain, and five nodes include the intact replica. Either way, the quorum's most advanced
+//! earlier chain, and five whose seats answer the rolls include the intact replica. Either way, the quorum's most advanced
 //! log holds everything that was committed.
 
 use super::Reason;
-use super::quorum::{can_be_forced, is_quorum};
+use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum};
 use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -14,7 +14,10 @@ use crate::protocol::Protocol;
 use crate::protocol::health::Peers;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
-use crate::{Chain, CheckEvent, Entry, Epoch, Member, Message, NODES, Position, Processes, Status};
+use crate::{
+    Chain, CheckEvent, Entry, Epoch, Lineage, Member, Message, NODES, Position, Processes, Seat,
+    Status,
+};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 
@@ -29,11 +32,15 @@ pub(super) struct Proposal {
     eras_begun: u32,
     /// The sealed nodes. Once the phase is past `Sealing`, this is the frozen quorum.
     pub(super) reports: Vec<Report>,
+    /// The seats that came with those reports.
+    seats: [Option<Seat>; NODES],
     pub(super) phase: Phase,
     /// Since when the others have been waiting: for the proposer, or else for confirmations.
     pub(super) waiting_since: Instant,
     /// Whether the chain begins a lineage, because only an order made them a quorum.
     pub(super) forks: bool,
+    /// That lineage, once the log that it goes on from is picked.
+    child: Option<Lineage>,
     pub(super) progress_at: Instant,
     /// The old tail's node, while its lease is being waited out.
     lease_holder: Option<NodeId>,
@@ -41,6 +48,8 @@ pub(super) struct Proposal {
     answers_lapse_at: Vec<(Member, Instant)>,
     /// For each node, where the last part of the log that it was sent began.
     pub(super) served: [Option<Position>; NODES],
+    /// The nodes that were heard at the last tick as another process than the one that reported.
+    restarted: NodeSet,
 }
 
 pub(super) enum Phase {
@@ -60,13 +69,32 @@ impl Proposal {
         if let Phase::Fetching { source, .. } = self.phase { Some(source) } else { None }
     }
 
-    /// Whether the proposal is waiting for `node` to confirm.
+    /// Whether the proposal is waiting for `node` to confirm, and it still can.
     pub(super) fn awaits(&self, node: NodeId) -> bool {
         matches!(&self.phase, Phase::Confirming { waiting_for, .. } if waiting_for.contains(node))
+            && !self.restarted.contains(node)
+    }
+
+    fn note_restarts(&mut self, peers: &Peers, now: Instant) {
+        let has_restarted = |&(node, status): &Report| {
+            peers.heard(now).any(|(peer, latest)| peer == node && latest.boot != status.boot)
+        };
+        let restarted = self.reports.iter().filter(|report| has_restarted(report));
+        self.restarted = restarted.map(|&(node, _)| node).collect();
     }
 
     pub(super) fn note_progress(&mut self, now: Instant) {
         self.progress_at = now;
+    }
+
+    /// Whether these of its reports are a quorum.
+    pub(super) fn find_quorum(
+        &self,
+        reports: &[Report],
+        processes: &Processes,
+    ) -> Result<Quorum, NoQuorum> {
+        let nodes: Vec<_> = reports.iter().map(|(node, status)| (*node, status)).collect();
+        find_quorum(&nodes, processes, |node| self.seats[node.index()].as_ref())
     }
 
     fn has_report(&self, node: NodeId) -> bool {
@@ -106,15 +134,14 @@ impl Proposal {
             }
             Phase::Confirming { chain, log, waiting_for, .. } => {
                 let quorum: Vec<Member> = self.reports.iter().map(member).collect();
-                let mut processes = processes.clone();
-                for (node, status) in &self.reports {
-                    processes.places.note(*node, chain.epoch, status.place);
-                }
-                for node in waiting_for.iter() {
-                    let (chain, quorum) = (chain.clone(), quorum.clone());
-                    let (processes, forks) = (processes.clone(), self.forks);
-                    io.send(node, Message::Confirm { chain, quorum, log: *log, processes, forks });
-                }
+                let confirm = Message::Confirm {
+                    chain: chain.clone(),
+                    quorum,
+                    log: *log,
+                    processes: processes.clone(),
+                    child: self.child.as_ref().map(|lineage| lineage.id),
+                };
+                waiting_for.iter().for_each(|node| io.send(node, confirm.clone()));
             }
             Phase::Sealing { .. } | Phase::Fetching { .. } => {}
         }
@@ -138,12 +165,15 @@ impl Protocol {
             epoch,
             eras_begun,
             reports: Vec::new(),
+            seats: Default::default(),
             phase,
             forks: false,
+            child: None,
             waiting_since: now,
             lease_holder: None,
             answers_lapse_at: Vec::new(),
             served: [None; NODES],
+            restarted: NodeSet::default(),
             progress_at: now,
         });
         io.send(io.me, Message::Seal { epoch });
@@ -154,6 +184,7 @@ impl Protocol {
         io: &mut Io<'_>,
         from: NodeId,
         status: Status,
+        seat: Seat,
         processes: &Processes,
         unrenewed_for: Span,
     ) {
@@ -175,6 +206,7 @@ impl Protocol {
         }
         proposal.reports.retain(|&(node, _)| node != from);
         proposal.reports.push((from, status));
+        proposal.seats[from.index()] = Some(seat);
         let lapse_at = io.host.now() + LEASE_WAIT.saturating_sub(unrenewed_for);
         proposal.answers_lapse_at.retain(|(process, _)| process.node != from);
         proposal.answers_lapse_at.push((member(&(from, status)), lapse_at));
@@ -200,7 +232,8 @@ impl Protocol {
     }
 
     pub(super) fn tick_proposal(&mut self, io: &mut Io<'_>, now: Instant) {
-        let Some(proposal) = &self.reconfiguration.proposal else { return };
+        let Some(proposal) = &mut self.reconfiguration.proposal else { return };
+        proposal.note_restarts(&self.health.peers, now);
         let timeout = PROPOSAL_TIMEOUT + self.health.answer_time(now, |_| true);
         if now.since(proposal.progress_at) >= timeout || buggify!(io.host, "proposal.give_up") {
             sometimes!(io.host, "proposal.abandoned");
@@ -230,14 +263,17 @@ impl Protocol {
         let stragglers: NodeSet = reachable.filter(|&node| !proposal.has_report(node)).collect();
         let grace = GRACE + self.health.answer_time(now, |node| stragglers.contains(node));
         let Some(proposal) = &mut self.reconfiguration.proposal else { return };
+        if !matches!(proposal.phase, Phase::Sealing { .. }) {
+            return;
+        }
+        let found = proposal.find_quorum(&proposal.reports, &self.processes);
         let Phase::Sealing { quorum_since } = &mut proposal.phase else { return };
         let reports = || proposal.reports.iter().map(|(_, status)| status);
         let is_forced = self.reconfiguration.force.as_ref().is_some_and(|force| {
             force.boots.iter().all(|&boot| reports().any(|status| status.boot == boot))
                 && can_be_forced(reports()).is_ok()
         });
-        let forks =
-            !is_quorum(proposal.reports.iter().map(|(node, it)| (*node, it)), &self.processes);
+        let forks = found.is_err();
         if forks && !is_forced {
             return;
         }
@@ -261,13 +297,17 @@ impl Protocol {
         let proposal = self.reconfiguration.proposal.as_mut().expect("checked above");
         let voters =
             proposal.reports.iter().filter(|(_, status)| status.voted_in.is_some()).count();
-        if !forks && voters < MAJORITY && proposal.eras_begun < ERAS_TO_BEGIN {
-            let (epoch, begun) = (proposal.epoch.first_of_next_era(), proposal.eras_begun + 1);
+        if found == Ok(Quorum::AllFive) && proposal.eras_begun < ERAS_TO_BEGIN {
+            // Rolls are ordered by epoch, and remember epochs that five old disks have forgotten.
+            let on_rolls = proposal.seats.iter().flatten().map(Seat::highest_epoch);
+            let counter = on_rolls.fold(proposal.epoch, Epoch::max).counter;
+            let epoch = Epoch { counter, ..proposal.epoch }.first_of_next_era();
+            let begun = proposal.eras_begun + 1;
             info!(io.host, "proposing {epoch:?} because only {voters} of the five are voters");
             return self.seal_for(io, epoch, begun, now);
         }
         sometimes!(io.host, "proposal.quorum_frozen");
-        sometimes!(io.host, !is_forced && voters < MAJORITY, "proposal.quorum_of_all_five");
+        sometimes!(io.host, found == Ok(Quorum::AllFive), "proposal.quorum_of_all_five");
         sometimes!(io.host, proposal.reports.len() == MAJORITY, "proposal.bare_quorum");
         let last_positions =
             proposal.reports.iter().map(|(node, status)| (status.last_position, *node));
@@ -314,8 +354,19 @@ impl Protocol {
         proposal.waiting_since = now;
         let holder = self.store.last_chain().filter(|_| lease_may_stand);
         proposal.lease_holder = holder.map(|last| last.tail().node);
-        let places = proposal.reports.iter().map(|(node, status)| (*node, status.place));
-        emit!(io.host, CheckEvent::PlacesNamed { epoch: chain.epoch, places: places.collect() });
+        if proposal.forks {
+            let open = self.store.open_entries();
+            proposal.child =
+                Some(self.store.log.lineage().child(io.host.random(), chain.epoch, log, open));
+        }
+        emit!(
+            io.host,
+            CheckEvent::ConfirmSent {
+                chain: chain.clone(),
+                quorum: proposal.reports.iter().map(member).collect(),
+                lineage: proposal.child.as_ref().map_or(io.outbox.lineage, |child| child.id),
+            }
+        );
         let lineage = io.outbox.lineage;
         emit!(io.host, CheckEvent::ChainPicked { epoch: chain.epoch, lineage, log });
         proposal.phase = Phase::Confirming { chain, log, waiting_for, start_at };
@@ -340,8 +391,8 @@ impl Protocol {
 
     fn start_chain(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(Proposal {
-            phase: Phase::Confirming { chain, log, waiting_for, start_at },
-            forks,
+            phase: Phase::Confirming { chain, waiting_for, start_at, .. },
+            child,
             ..
         }) = &self.reconfiguration.proposal
         else {
@@ -350,15 +401,13 @@ impl Protocol {
         if !waiting_for.is_empty() || now < *start_at {
             return;
         }
-        if *forks && !self.catch_up.snapshot.is_empty() {
+        if child.is_some() && !self.catch_up.snapshot.is_empty() {
             // It is of the old lineage. A member discards it at its next tick.
             return;
         }
-        let (chain, fork) = (chain.clone(), forks.then_some(*log));
+        let (chain, child) = (chain.clone(), *child);
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
-        if let Some(fork) = fork {
-            let open = self.store.open_entries();
-            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork, open);
+        if let Some(lineage) = child {
             // This comes first, since peers may hear of the lineage just before a crash.
             emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
             self.enter_lineage(io, lineage);

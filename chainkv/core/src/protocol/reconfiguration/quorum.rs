@@ -1,84 +1,79 @@
 //! Which sets of nodes may form a chain.
 
 use super::ForceError;
-use crate::chain::{MAJORITY, NodeSet};
-use crate::{Epoch, Member, NODES, Processes, Status};
+use crate::chain::{MAJORITY, NodeSet, all_nodes};
+use crate::{Member, NODES, Processes, Seat, Status, seat};
 use alloc::vec::Vec;
 use reprise_host::NodeId;
 
-/// Whether these nodes are sure to hold, between them, everything that was ever committed.
-pub(super) fn is_quorum<'a>(
+/// Why some nodes are sure to hold, between them, everything that was ever committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quorum {
+    /// Three are voters, so one was in the newest chain, and remembers it.
+    Voters,
+    /// They are all five, and include the machines of the newest chain.
+    AllFive,
+}
+
+/// Why nodes with under three voters may lack something, and the nodes that this is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NoQuorum {
+    /// These are missing.
+    Absent(NodeSet),
+    /// These three or more are blank or restored, and a whole newer chain could have lived on them.
+    Blank(NodeSet),
+    /// These have not shown their seats.
+    SeatsUnknown(NodeSet),
+    /// The rolls ask for other machines of these.
+    Replaced(NodeSet),
+}
+
+/// Whether these nodes, which are of one lineage, are a quorum. This is the whole rule.
+pub fn find_quorum<'a>(
+    nodes: &[(NodeId, &Status)],
+    processes: &Processes,
+    seat_of: impl Fn(NodeId) -> Option<&'a Seat>,
+) -> Result<Quorum, NoQuorum> {
+    if has_three_voters(nodes.iter().copied(), processes) {
+        return Ok(Quorum::Voters);
+    }
+    let absent = other_than(nodes.iter().map(|&(node, _)| node).collect());
+    if !absent.is_empty() {
+        return Err(NoQuorum::Absent(absent));
+    }
+    if let Some(blank) = too_many_blank(nodes) {
+        return Err(NoQuorum::Blank(blank));
+    }
+    let seats: Vec<_> = all_nodes().filter_map(|node| Some((node, seat_of(node)?))).collect();
+    if seats.len() < NODES {
+        return Err(NoQuorum::SeatsUnknown(other_than(
+            seats.iter().map(|&(node, _)| node).collect(),
+        )));
+    }
+    let replaced = seat::lacking(&seats, &nodes[0].1.lineage);
+    if replaced.is_empty() { Ok(Quorum::AllFive) } else { Err(NoQuorum::Replaced(replaced)) }
+}
+
+pub(in crate::protocol) fn has_three_voters<'a>(
     nodes: impl Iterator<Item = (NodeId, &'a Status)>,
     processes: &Processes,
 ) -> bool {
-    let mut nodes: Vec<_> = nodes.collect();
-    let voters = nodes.iter().filter(|&&node| has_vote(node, processes)).count();
-    let absent = stand_ins(&nodes, processes);
-    nodes.retain(|&(node, _)| !absent.contains(node));
-    let present = nodes.iter().filter(|(_, node)| !node.lacks_recovery).count();
-    let used = counted_among_five(&nodes, processes).iter().count();
-    // With three blank or restored disks, a whole newer chain could have lived on them.
-    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
-}
-
-/// Places do not matter here. A recovery may have named another, but that made no voter in this lineage.
-fn has_vote((node, status): (NodeId, &Status), processes: &Processes) -> bool {
-    let process = Member { node, boot: status.boot };
-    status.voted_in.is_some_and(|epoch| !processes.is_replaced(process, epoch))
-}
-
-/// The nodes for which chains may have counted on another process or machine than the one that is here.
-/// That one may be the only intact replica, so the node does not make up all five.
-pub(in crate::protocol) fn stand_ins(
-    nodes: &[(NodeId, &Status)],
-    processes: &Processes,
-) -> NodeSet {
-    let started = nodes.iter().map(|(_, it)| it.last_position.epoch).max().unwrap_or_default();
-    let stands_in = |&&(node, status): &&(NodeId, &Status)| match status.voted_in {
-        // Nodes that have restarted, or confirmed a recovery, know a replacement only by its place.
-        Some(epoch) => {
-            !has_vote((node, status), processes)
-                || processes.places.has_other_after(node, epoch, status.place)
-        }
-        None => lacks_machine((node, status), processes, started),
+    let has_vote = |&(node, status): &(NodeId, &Status)| {
+        let process = Member { node, boot: status.boot };
+        status.voted_in.is_some_and(|epoch| !processes.is_replaced(process, epoch))
     };
-    nodes.iter().filter(stands_in).map(|&(node, _)| node).collect()
+    nodes.filter(has_vote).count() >= MAJORITY
 }
 
-/// Whether another machine of this node may hold writes that neither this disk answers for, nor a log
-/// that has the START of the epoch `started`.
-fn lacks_machine((node, status): (NodeId, &Status), processes: &Processes, started: Epoch) -> bool {
-    let named = || processes.places.of(node);
-    let named_here = named().find(|&(_, place)| place == status.place).map(|(epoch, _)| epoch);
-    // The quorum that named this place knew of the other's last chain, and a later START follows all of that.
-    let has_handed_over = |epoch| Some(epoch) < named_here && epoch < started;
-    let mut others =
-        named().filter(|&(epoch, place)| place != status.place && !has_handed_over(epoch));
-    match status.joined.last().filter(|_| !status.restored) {
-        Some((joined, origin)) if origin == status.place => {
-            processes.places.has_other_after(node, joined, origin)
-        }
-        Some((joined, origin)) => others.any(|(epoch, place)| place != origin && epoch > joined),
-        None => others.next().is_some(),
-    }
+/// The blank or restored disks, if they are enough for a chain.
+pub(in crate::protocol) fn too_many_blank(nodes: &[(NodeId, &Status)]) -> Option<NodeSet> {
+    let blank = nodes.iter().filter(|(_, status)| !is_used(status) || status.restored);
+    let blank: NodeSet = blank.map(|&(node, _)| node).collect();
+    (blank.iter().count() >= MAJORITY).then_some(blank)
 }
 
-/// The nodes whose disks answer for all that those nodes have done; see `roster.rs`.
-pub(in crate::protocol) fn counted_among_five(
-    nodes: &[(NodeId, &Status)],
-    processes: &Processes,
-) -> NodeSet {
-    let used = || nodes.iter().filter(|(_, node)| is_used(node) && !node.restored);
-    let moving = used().filter(|(_, node)| node.joined.is_moving_to(node.place));
-    let has_cluster_moved = moving.count() == NODES;
-    let answers = |&&(node, status): &&(NodeId, &Status)| {
-        let (epoch, place) = status.joined.last().unwrap_or((Epoch::default(), status.place));
-        // A chain that never started may have named this very disk in its new place.
-        let has_rival = |own| processes.places.has_other_after(node, epoch, own);
-        (place == status.place || has_cluster_moved)
-            && !(has_rival(place) && has_rival(status.place))
-    };
-    used().filter(answers).map(|&(node, _)| node).collect()
+fn other_than(nodes: NodeSet) -> NodeSet {
+    all_nodes().filter(|&node| !nodes.contains(node)).collect()
 }
 
 /// Earlier programs did not make a disk blank when it gave its data up.
@@ -102,29 +97,5 @@ pub(in crate::protocol) fn can_be_forced<'a>(
         (false, _) => Err(ForceError::BlankAndAbsent),
         (true, true) => Err(ForceError::BlankWithCopy),
         (true, false) => Ok(()),
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Joined, Position};
-
-    #[test]
-    fn five_that_have_moved_are_a_quorum_however_many_logged_their_first_start() {
-        let [before, after] = [1, 2].map(|counter| Epoch { counter, ..Epoch::default() });
-        let (old, new) = (7, 8);
-        let moved = Status {
-            place: new,
-            joined: Joined::Never.after_start(before, old),
-            last_position: Position { epoch: before, index: 1 },
-            ..Status::default()
-        };
-        let (mut nodes, mut processes) = ([moved; NODES], Processes::default());
-        crate::chain::all_nodes().for_each(|node| processes.places.note(node, after, new));
-        for next in 0..NODES {
-            assert!(is_quorum((0..).map(NodeId).zip(&nodes), &processes), "{next} logged it");
-            nodes[next].joined = moved.joined.after_start(after, new);
-        }
     }
 }

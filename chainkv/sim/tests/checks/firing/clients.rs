@@ -95,7 +95,7 @@ fn an_idle_client_must_not_be_cut_off() {
     struct HangsUp(u32);
     impl InjectedBug for HangsUp {
         fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
-            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            self.0 += u32::from(matches!(message, Message::Heartbeat { .. }));
             (0..99).filter(|_| self.0 == 100).for_each(|conn| host.close(reprise::ConnId(conn)));
             vec![(from, message)]
         }

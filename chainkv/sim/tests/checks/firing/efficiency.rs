@@ -26,7 +26,7 @@ fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
                     self.0.push((from, message));
                     vec![]
                 }
-                Message::Heartbeat(_) => self.0.drain(..).chain([(from, message)]).collect(),
+                Message::Heartbeat { .. } => self.0.drain(..).chain([(from, message)]).collect(),
                 _ => vec![(from, message)],
             }
         }
@@ -69,7 +69,7 @@ fn efficiency_catches_sound_members_that_are_left_out() {
         }
 
         fn send(&mut self, message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) | Message::Sealed { status, .. } = &message {
+            if let Message::Heartbeat { status, .. } | Message::Sealed { status, .. } = &message {
                 self.hears_four = status.hears.contains(NodeId(4));
             }
             let is_change = matches!(message, Message::Seal { .. } | Message::Sealed { .. });

@@ -88,7 +88,7 @@ fn availability_catches_a_chain_that_waits_for_a_dead_member() {
     struct SendsNoSeals(u32);
     impl InjectedBug for SendsNoSeals {
         fn send(&mut self, message: Message) -> Option<Message> {
-            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            self.0 += u32::from(matches!(message, Message::Heartbeat { .. }));
             let is_mute = (20..240).contains(&self.0) && matches!(message, Message::Seal { .. });
             (!is_mute).then_some(message)
         }
@@ -137,7 +137,7 @@ fn a_store_that_has_lost_every_copy_may_stop_but_its_nodes_must_run() {
     struct GivesNoStatus(u32);
     impl InjectedBug for GivesNoStatus {
         fn send(&mut self, message: Message) -> Option<Message> {
-            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            self.0 += u32::from(matches!(message, Message::Heartbeat { .. }));
             Some(message)
         }
 
@@ -167,14 +167,14 @@ fn liveness_catches_a_split_that_needs_no_operator() {
     struct FollowsNoRecovery(Option<Status>);
     impl InjectedBug for FollowsNoRecovery {
         fn send(&mut self, message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) = &message {
+            if let Message::Heartbeat { status, .. } = &message {
                 self.0 = Some(*status);
             }
             Some(message)
         }
 
         fn receive(&mut self, _host: &mut dyn Host, from: NodeId, mut message: Message) -> Inbox {
-            if let (Message::Heartbeat(peer), Some(own)) = (&mut message, &self.0)
+            if let (Message::Heartbeat { status: peer, .. }, Some(own)) = (&mut message, &self.0)
                 && own.last_position.index > 1
                 && peer.lineage.id != own.lineage.id
             {
@@ -195,7 +195,7 @@ fn a_store_must_recover_once_a_disk_of_another_recovery_is_set_aside() {
     struct StaysBlank(bool);
     impl InjectedBug for StaysBlank {
         fn send(&mut self, message: Message) -> Option<Message> {
-            if let Message::Heartbeat(status) = &message {
+            if let Message::Heartbeat { status, .. } = &message {
                 self.0 = status.blank;
             }
             Some(message).filter(|it| !(self.0 && matches!(it, Message::Fetch { .. })))
@@ -234,7 +234,7 @@ fn time_limits_apply_again_once_a_forced_recovery_is_over() {
     struct SendsNoSealsLater(u32);
     impl InjectedBug for SendsNoSealsLater {
         fn send(&mut self, message: Message) -> Option<Message> {
-            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            self.0 += u32::from(matches!(message, Message::Heartbeat { .. }));
             let is_mute = (200..560).contains(&self.0) && matches!(message, Message::Seal { .. });
             (!is_mute).then_some(message)
         }
@@ -252,7 +252,7 @@ fn an_exit_excuses_no_lapse_on_a_limited_disk_that_has_room() {
     struct ExitsWhenSealed(u32);
     impl InjectedBug for ExitsWhenSealed {
         fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
-            self.0 += u32::from(matches!(message, Message::Heartbeat(_)));
+            self.0 += u32::from(matches!(message, Message::Heartbeat { .. }));
             if self.0 > 60 && matches!(message, Message::Seal { .. }) {
                 host.exit(format_args!("the disk is full"));
                 return Vec::new();

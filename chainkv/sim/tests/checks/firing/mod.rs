@@ -7,7 +7,7 @@ macro_rules! edits_heartbeats {
         struct EditsHeartbeats(u32);
         impl InjectedBug for EditsHeartbeats {
             fn send(&mut self, mut message: Message) -> Option<Message> {
-                if let Message::Heartbeat(status) = &mut message {
+                if let Message::Heartbeat { status, .. } = &mut message {
                     let edit: fn(&mut Status, u32) = $edit;
                     edit(status, self.0 / 4);
                     self.0 += 1;

@@ -1,0 +1,180 @@
+//! What a machine remembers of its part in chain changes, whatever becomes of its data directory.
+//!
+//! A node may have several machines, of which only one answers. With under three voters, a chain needs
+//! the very machines that the newest chain had. Seats show whether those are here:
+//!
+//! - Before it answers a SEAL, a process *signs* that epoch in its machine's seat.
+//! - Before it answers a CONFIRM, it adds the signatures of that chain's members to its seat's *roll*.
+//! - Once it knows that the chain has committed, it drops all earlier signatures from the roll.
+//!
+//! [`lacking`] holds the rolls against the seats. `journal/the-roll.md` has the whole argument.
+
+use crate::chain::{NodeSet, all_nodes};
+use crate::codec::{self, layout};
+use crate::{BootId, Chain, Epoch, Lineage, LineageId, Member};
+use alloc::vec::Vec;
+use reprise_host::NodeId;
+
+/// The layout of a stored seat.
+const VERSION: u8 = 1;
+
+/// A commit leaves a seat the signatures of this many of its own processes. An absent machine may
+/// still ask for an earlier one's, if it confirmed a recovery of which it heard no more.
+const PROCESSES_KEPT: usize = 16;
+
+/// Signatures pile up only while processes restart and no chain commits. A seat with more than this
+/// many is given up at boot, which is as safe as losing it.
+const SIGNATURES_MAX: usize = 512;
+
+/// One machine's signatures and rolls. The default is that of a new machine, and so of one whose seat
+/// is lost, damaged or copied. It signs for nothing.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seat {
+    /// The machine's processes, oldest first, each with the last epoch that it signed.
+    pub signed: Vec<(BootId, Epoch)>,
+    /// One for each lineage in which it has confirmed a chain, in the order in which it last did.
+    pub rolls: Vec<Roll>,
+}
+
+layout!(struct Seat { signed, rolls });
+
+/// The members of the chains that a machine has confirmed in one lineage.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Roll {
+    /// That lineage.
+    pub lineage: LineageId,
+    /// The first of those chains.
+    pub origin: Origin,
+    /// Each member, with the last of those epochs in which it was one.
+    pub signatures: Vec<(Member, Epoch)>,
+}
+
+layout!(struct Roll { lineage, origin, signatures });
+
+/// The chain with which a roll begins. The later variant, or the later epoch, knows more.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// One that may never have started, so that an earlier one may hold the newest writes.
+    Unproven,
+    /// The recovery that was to begin the lineage, which has no earlier chain.
+    Recovery,
+    /// The one of this epoch, whose START has committed, and with it all earlier writes.
+    Commit(Epoch),
+}
+
+layout!(enum Origin { 0: Unproven, 1: Recovery, 2: Commit(epoch) });
+
+impl Seat {
+    /// The seat that these stored bytes hold.
+    pub fn decode(bytes: &[u8]) -> Option<Seat> {
+        let seat: Seat = codec::decode(bytes.strip_prefix(&[VERSION])?)?;
+        let on_rolls: usize = seat.rolls.iter().map(|roll| roll.signatures.len()).sum();
+        (seat.signed.len() + on_rolls <= SIGNATURES_MAX).then_some(seat)
+    }
+
+    /// The bytes to store.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::from([VERSION]);
+        codec::encode(self, &mut bytes);
+        bytes
+    }
+
+    /// Records that this machine's process is about to answer the SEAL of `epoch`.
+    pub fn sign(&mut self, boot: BootId, epoch: Epoch) {
+        match self.signed.last_mut() {
+            Some((last_boot, signed)) if *last_boot == boot => *signed = epoch.max(*signed),
+            _ => self.signed.push((boot, epoch)),
+        }
+    }
+
+    /// Records that it is about to confirm a chain of `lineage`, which the chain may be the first of.
+    pub fn confirm(&mut self, chain: &Chain, lineage: LineageId, is_first: bool) {
+        let mut roll = match self.rolls.iter().position(|roll| roll.lineage == lineage) {
+            Some(position) => self.rolls.remove(position),
+            None => Roll { lineage, origin: Origin::Unproven, signatures: Vec::new() },
+        };
+        if is_first {
+            roll.origin = roll.origin.max(Origin::Recovery);
+        }
+        // A seat that has a process's later signature has its earlier ones too.
+        roll.signatures.retain(|(process, _)| !chain.members.contains(process));
+        roll.signatures.extend(chain.members.iter().map(|&process| (process, chain.epoch)));
+        self.rolls.push(roll);
+    }
+
+    /// Records that the chain of `epoch` has committed. Only for the last one that this machine
+    /// confirmed does the roll hold just the members, so any other is ignored.
+    pub fn note_commit(&mut self, epoch: Epoch) {
+        let is_of_chain = |&(_, signed): &(Member, Epoch)| signed == epoch;
+        let is_last = |roll: &mut Roll| roll.signatures.last().is_some_and(is_of_chain);
+        let Some(mut roll) = self.rolls.pop_if(is_last) else { return };
+        roll.origin = Origin::Commit(epoch);
+        roll.signatures.retain(is_of_chain);
+        self.rolls = Vec::from([roll]);
+        self.signed.drain(..self.signed.len().saturating_sub(PROCESSES_KEPT));
+    }
+
+    /// The highest epoch on its rolls.
+    pub fn highest_epoch(&self) -> Epoch {
+        let signatures = self.rolls.iter().flat_map(|roll| &roll.signatures);
+        signatures.map(|&(_, epoch)| epoch).max().unwrap_or_default()
+    }
+
+    fn has_signed(&self, boot: BootId, epoch: Epoch) -> bool {
+        self.signed.iter().any(|&(own_boot, signed)| own_boot == boot && signed >= epoch)
+    }
+
+    /// Its rolls from that of `lineage` on, or all if it has none. The machine went on in that lineage
+    /// after it had left the earlier ones, so an order or a quorum has already dealt with those.
+    fn rolls_since(&self, lineage: LineageId) -> &[Roll] {
+        let first = self.rolls.iter().position(|roll| roll.lineage == lineage);
+        &self.rolls[first.unwrap_or(0)..]
+    }
+}
+
+/// The nodes that keep these machines from going on in `lineage`: another machine of each may hold the
+/// newest writes, or its own has served in another history.
+///
+/// If all five are here and none is lacking, they include every member of the newest chain. They
+/// include those of the latest chain that is known to have committed. One of those confirmed the next
+/// chain that started, and so asks for its members, and so on.
+pub fn lacking(seats: &[(NodeId, &Seat)], lineage: &Lineage) -> NodeSet {
+    let rolls = || {
+        let of_seat = |&(node, seat)| {
+            Seat::rolls_since(seat, lineage.id).iter().map(move |roll| (node, roll))
+        };
+        seats.iter().flat_map(of_seat)
+    };
+    let origin_of = |id: LineageId| {
+        let origins = rolls().filter(|(_, roll)| roll.lineage == id).map(|(_, roll)| roll.origin);
+        origins.max().unwrap_or(Origin::Unproven)
+    };
+    let own_origin = origin_of(lineage.id);
+    if own_origin == Origin::Unproven {
+        // Nothing shows that these machines have any part in this data. They may all have copies.
+        return all_nodes().collect();
+    }
+
+    let mut lacking = NodeSet::default();
+    for (keeper, roll) in rolls() {
+        let origin = origin_of(roll.lineage);
+        let is_ancestor = lineage.ancestry().any(|id| id == roll.lineage);
+        if is_ancestor && own_origin != Origin::Recovery {
+            continue; // A recovery that has served has ended its ancestors.
+        }
+        if !is_ancestor && roll.lineage != lineage.id && origin != Origin::Recovery {
+            lacking.insert(keeper); // That history has served, and may be the later one.
+            continue;
+        }
+        for &(process, epoch) in &roll.signatures {
+            let is_outdated = Origin::Commit(epoch) < origin;
+            let is_signer = |&(node, seat): &(NodeId, &Seat)| {
+                node == process.node && seat.has_signed(process.boot, epoch)
+            };
+            if !is_outdated && !seats.iter().any(is_signer) {
+                lacking.insert(process.node);
+            }
+        }
+    }
+    lacking
+}
