@@ -20,7 +20,7 @@ Each machine has a *seat*, which is a small file outside its data directory.
 
 **With under three voters, a chain needs all five nodes and three used disks. Some roll of their lineage must begin at a commit or at the lineage's first chain. Every signature on their rolls, from the latest commit that any knows, must be in its own node's seat.**
 
-Rolls of other lineages count as follows. A seat's rolls from before it last confirmed a chain of the five's lineage do not count at all.
+Rolls of other lineages count as follows.
 
 | The other lineage | What its roll does |
 |---|---|
@@ -46,7 +46,6 @@ If no replica is intact and wipes are the only damage, three used disks among fi
 
 **Across recoveries.** A recovery R may have served on machines that are absent. If one of the five confirmed R, its seat has R's roll. It refuses outright if R is known to have gone further, and otherwise asks for R's members, to whom steps 2 to 5 apply. So R's intact replica is here. It has the data of R, and the five are all in X, so it gave that data up by the rules of lineages, or R never served.
 An ancestor's rolls are ignored only once X has committed, since until then the ancestor may have gone on instead.
-A seat skips its earlier rolls only after an order or a quorum has let it confirm a chain of X. If the earlier lineage goes on with this machine, its roll moves to the end and counts again.
 
 **What it does not cover.**
 

@@ -301,7 +301,25 @@ fn warning(present: &[Status]) -> String {
             absent.join(", ")
         );
     }
+    let replaced = replaced_nodes(present);
+    if !replaced.is_empty() {
+        text += &format!(
+            "\n\nNot shown to be on the machine that served last: node {}. You vouch that every other machine\n\
+             of those nodes is ABANDONED. Old machines that see nothing of this recovery could serve the old data\n\
+             again. So erase their disks, or run `chainkv rotate` afterwards, so that clients refuse them.",
+            replaced.join(", ")
+        );
+    }
     text
+}
+
+/// The nodes that are here, but for which the seats ask for other machines. Empty disks have no past.
+fn replaced_nodes(present: &[Status]) -> Vec<&str> {
+    let with_data = present.iter().filter(|status| !is_empty(status));
+    let lacking: BTreeSet<_> =
+        with_data.flat_map(|status| status.field("lacks_machines").split(',')).collect();
+    let nodes = present.iter().map(|status| status.field("node"));
+    nodes.filter(|node| lacking.contains(&*format!("n{node}"))).collect()
 }
 
 /// Repeats the request, but only ever for the processes that the operator saw.

@@ -148,8 +148,7 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             Wait::BlankDisks => (
                 format!(
                     "The disks of node {nodes} are BLANK or just restored, and may have held later writes.\n\
-                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied.\n\
-                     So does one that was moved or copied here, or that another has replaced."
+                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied."
                 ),
                 "If those nodes have other machines, bring back the ones that served last, or STOP them for good.\n\
                  Run `chainkv recover` if they are lost. A new cluster needs that too.",
@@ -157,7 +156,7 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             Wait::ReplacedProcess => (
                 format!(
                     "All five nodes are needed, and node {nodes} was REPLACED: it is not the machine that served last.\n\
-                     Or else it has lost the data of another history, in which it served."
+                     Or else it has lost its seat file, was moved without `chainkv move`, or has served in another history."
                 ),
                 "Bring back the machines that served last, which may hold the only copy of some writes.\n\
                  If they are lost for good, run `chainkv recover`.",

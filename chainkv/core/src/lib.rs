@@ -53,7 +53,7 @@ pub use message::{
     Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
 pub use processes::Processes;
-pub use protocol::{NoQuorum, Quorum, Role, Wait, find_quorum};
+pub use protocol::{NoQuorum, Quorum, Role, Wait, find_quorum, next_era};
 pub use replica::Replica;
 pub use seat::{Origin, Roll, Seat};
 pub use settings::{SettingError, SettingInfo, Settings};

@@ -64,6 +64,12 @@ pub enum Origin {
 
 layout!(enum Origin { 0: Unproven, 1: Recovery, 2: Commit(epoch) });
 
+impl Roll {
+    fn highest_epoch(&self) -> Option<Epoch> {
+        self.signatures.iter().map(|&(_, epoch)| epoch).max()
+    }
+}
+
 impl Seat {
     /// The seat that these stored bytes hold.
     pub fn decode(bytes: &[u8]) -> Option<Seat> {
@@ -96,39 +102,36 @@ impl Seat {
         if is_first {
             roll.origin = roll.origin.max(Origin::Recovery);
         }
-        // A seat that has a process's later signature has its earlier ones too.
-        roll.signatures.retain(|(process, _)| !chain.members.contains(process));
-        roll.signatures.extend(chain.members.iter().map(|&process| (process, chain.epoch)));
+        for &process in &chain.members {
+            match roll.signatures.iter_mut().find(|(known, _)| *known == process) {
+                // A seat that has a process's later signature has its earlier ones too. This chain's
+                // may be the earlier, if the disk has forgotten a promise.
+                Some((_, epoch)) => *epoch = chain.epoch.max(*epoch),
+                None => roll.signatures.push((process, chain.epoch)),
+            }
+        }
         self.rolls.push(roll);
     }
 
-    /// Records that the chain of `epoch` has committed. Only for the last one that this machine
-    /// confirmed does the roll hold just the members, so any other is ignored.
+    /// Records that the chain of `epoch` has committed. That says nothing of the chains that this machine
+    /// has confirmed since, so it is ignored unless there are none.
     pub fn note_commit(&mut self, epoch: Epoch) {
-        let is_of_chain = |&(_, signed): &(Member, Epoch)| signed == epoch;
-        let is_last = |roll: &mut Roll| roll.signatures.last().is_some_and(is_of_chain);
-        let Some(mut roll) = self.rolls.pop_if(is_last) else { return };
+        let Some(mut roll) = self.rolls.pop_if(|roll| roll.highest_epoch() == Some(epoch)) else {
+            return;
+        };
         roll.origin = Origin::Commit(epoch);
-        roll.signatures.retain(is_of_chain);
+        roll.signatures.retain(|&(_, signed)| signed == epoch);
         self.rolls = Vec::from([roll]);
         self.signed.drain(..self.signed.len().saturating_sub(PROCESSES_KEPT));
     }
 
     /// The highest epoch on its rolls.
-    pub fn highest_epoch(&self) -> Epoch {
-        let signatures = self.rolls.iter().flat_map(|roll| &roll.signatures);
-        signatures.map(|&(_, epoch)| epoch).max().unwrap_or_default()
+    pub(crate) fn highest_epoch(&self) -> Epoch {
+        self.rolls.iter().filter_map(Roll::highest_epoch).max().unwrap_or_default()
     }
 
     fn has_signed(&self, boot: BootId, epoch: Epoch) -> bool {
         self.signed.iter().any(|&(own_boot, signed)| own_boot == boot && signed >= epoch)
-    }
-
-    /// Its rolls from that of `lineage` on, or all if it has none. The machine went on in that lineage
-    /// after it had left the earlier ones, so an order or a quorum has already dealt with those.
-    fn rolls_since(&self, lineage: LineageId) -> &[Roll] {
-        let first = self.rolls.iter().position(|roll| roll.lineage == lineage);
-        &self.rolls[first.unwrap_or(0)..]
     }
 }
 
@@ -138,13 +141,9 @@ impl Seat {
 /// If all five are here and none is lacking, they include every member of the newest chain. They
 /// include those of the latest chain that is known to have committed. One of those confirmed the next
 /// chain that started, and so asks for its members, and so on.
-pub fn lacking(seats: &[(NodeId, &Seat)], lineage: &Lineage) -> NodeSet {
-    let rolls = || {
-        let of_seat = |&(node, seat)| {
-            Seat::rolls_since(seat, lineage.id).iter().map(move |roll| (node, roll))
-        };
-        seats.iter().flat_map(of_seat)
-    };
+pub(crate) fn lacking(seats: &[(NodeId, &Seat)], lineage: &Lineage) -> NodeSet {
+    let rolls =
+        || seats.iter().flat_map(|&(node, seat)| seat.rolls.iter().map(move |roll| (node, roll)));
     let origin_of = |id: LineageId| {
         let origins = rolls().filter(|(_, roll)| roll.lineage == id).map(|(_, roll)| roll.origin);
         origins.max().unwrap_or(Origin::Unproven)

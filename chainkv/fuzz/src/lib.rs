@@ -11,4 +11,4 @@ pub mod targets;
 
 pub use disk::{Memory, READS};
 pub use fixtures::{unpack, unpack_folder};
-pub use rig::{PASSWORD, Rig, TOKEN, config};
+pub use rig::{PASSWORD, Rig, SEAT, TOKEN, config};

@@ -24,7 +24,7 @@ mod room;
 mod timeouts;
 mod waits;
 
-pub use reconfiguration::quorum::{NoQuorum, Quorum, find_quorum};
+pub use reconfiguration::quorum::{NoQuorum, Quorum, find_quorum, next_era};
 pub use report::Role;
 pub(crate) use timeouts::TICK;
 pub use waits::Wait;

@@ -3,8 +3,8 @@
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
 use super::reconfiguration::quorum::{NoQuorum, can_be_forced, too_many_blank};
-use crate::Status;
 use crate::chain::{NodeSet, all_nodes};
+use crate::{Status, seat};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId};
 
@@ -96,6 +96,16 @@ impl Protocol {
         ]
         .into_iter()
         .find_map(|(wait, nodes)| about(wait, nodes))
+    }
+
+    /// The nodes whose machines a recovery with those that this node hears would have to do without.
+    pub(super) fn lacking_machines(&self, now: Instant) -> NodeSet {
+        if self.sees_quorum(now) {
+            return NodeSet::default();
+        }
+        let nodes = self.health.peers.heard(now).map(|(node, _)| node).chain([self.me.node]);
+        let seats: Vec<_> = nodes.filter_map(|node| Some((node, self.heard_seat(node)?))).collect();
+        seat::lacking(&seats, self.lineage())
     }
 }
 

@@ -130,7 +130,7 @@ fn a_last_batch_that_lacks_only_its_marker_is_kept() {
     let (at, sound) = (*offsets(&current[FIRST_LOG]).last().unwrap(), &current);
     for (marker, torn) in [(b"\xc7kv2", &b""[..]), (&[0; 4], b""), (b"\xc6kv1", b"\xc7kv1\x09")] {
         let mut files = sound.clone();
-        let log = files.values_mut().nth_back(1).unwrap();
+        let log = files.get_mut(FIRST_LOG).unwrap();
         log[at..][..4].copy_from_slice(marker);
         log.extend(torn);
         let disk = Memory::of(files);

@@ -1,7 +1,7 @@
 //! Legal requests that read megabytes.
 
 use chainkv_core::Settings;
-use chainkv_fuzz::{Rig, config};
+use chainkv_fuzz::{Memory, Rig, SEAT, config};
 use reprise_host::{ConnId, Span};
 
 const VALUE_BYTES: usize = 65_000;
@@ -96,7 +96,7 @@ fn long_replies_on_every_lane_do_not_lengthen_a_snapshots_messages() {
     write(&mut rig, conn, 16..60);
 
     let mut disks = rig.disks();
-    disks[4] = Default::default();
+    disks[4] = Memory::of(disks[4].files().into_iter().filter(|(name, _)| name == SEAT).collect());
     let mut rig = Rig::boot(disks, settings()).unwrap();
     rig.wait(Span::secs(10));
     assert!(rig.status(4).contains("voter:1"), "{}", rig.status(4));

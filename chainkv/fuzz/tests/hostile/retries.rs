@@ -2,7 +2,7 @@
 
 use chainkv_core::Settings;
 use chainkv_fuzz::{Memory, Rig, unpack};
-use reprise_host::Span;
+use reprise_host::{NodeId, Span};
 
 /// Sends each line's commands, and compares the first words of their replies with those after `>`.
 #[track_caller]
@@ -88,6 +88,8 @@ fn transfers_that_format_2_logged_without_ids_replay_with_the_same_results() {
             &|_| {},
         )
         .unwrap();
+        let seat = chainkv_old_formats::first_seat(&**disk, NodeId(node as u8), Default::default());
+        disk.put(chainkv_fuzz::SEAT, seat.unwrap().encode());
     }
     let mut rig = Rig::boot(disks, Settings::default()).unwrap();
     assert!(rig.status(0).contains("checkpoint_index:0\r"), "there is nothing to replay");

@@ -1,10 +1,13 @@
 //! Nodes that have more than one machine. A folder stands for a set of machines.
 
-use crate::harness::{Process, eventually, field, free_ports, read, redis, signal};
-use crate::operating::{await_answers, on_ports, serve};
+use crate::harness::{
+    Process, chainkv, eventually, feed, field, free_ports, read, redis, signal, text,
+};
+use crate::operating::{assert_unable, await_answers, on_ports, serve};
 use rustix::process::Signal;
 use std::fs;
-use std::process::Command;
+use std::path::PathBuf;
+use std::process::{Command, Output};
 use tempfile::TempDir;
 
 const ALL: [u16; 5] = [0, 1, 2, 3, 4];
@@ -27,6 +30,21 @@ fn copy_directory(from: &TempDir, to: &TempDir, node: u16) {
     let (source, data) = (from.path().join(format!("data/{node}")), to.path().join("data"));
     fs::create_dir_all(&data).unwrap();
     assert!(Command::new("cp").arg("-a").args([source, data]).status().unwrap().success());
+}
+
+fn move_step(step: &str, folder: &TempDir, node: u16) -> Output {
+    feed(chainkv().args(["move", step]).arg(folder.path().join(format!("{node}.toml"))), "")
+}
+
+fn move_directory(from: &TempDir, to: &TempDir, node: u16, port: u16) {
+    assert!(move_step("out", from, node).status.success());
+    copy_directory(from, to, node);
+    serve(to.path(), "orders", node, port);
+    assert!(move_step("in", to, node).status.success());
+}
+
+fn seat(folder: &TempDir, node: u16) -> PathBuf {
+    folder.path().join(format!("{node}.toml.seat"))
 }
 
 fn assert_waits(port: u16, wait: &str, nodes: &str) {
@@ -105,7 +123,7 @@ fn a_write_that_only_a_blank_disk_has_copied_can_be_kept() {
 
 /// A lineage names only eight ancestors, so a person may have to empty the disk.
 #[test]
-fn a_machine_that_missed_ten_recoveries_notes_the_same_ones_as_the_others() {
+fn a_machine_that_missed_ten_recoveries_completes_five_once_it_has_rejoined() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
     drop(founded(&folder, port));
     let mut running = None;
@@ -122,23 +140,41 @@ fn a_machine_that_missed_ten_recoveries_notes_the_same_ones_as_the_others() {
         drop(returning);
         fs::remove_dir_all(folder.path().join("data/4")).unwrap();
     }
-    let _restarted = start(&folder, port, [4]);
+    let restarted = start(&folder, port, [4]);
     await_all_five(port);
     assert_eq!(read(port + 4, "GET key"), "late");
-    let noted = |node| fs::read_to_string(folder.path().join(format!("{node}.toml.recovered")));
-    assert_eq!(noted(4).unwrap(), noted(0).unwrap());
+    drop((running, restarted));
+    let _nodes = start(&folder, port, ALL);
+    assert_eq!(read(port + 4, "GET key"), "late");
 }
 
 #[test]
-#[should_panic(expected = "the note keeps the node from starting")]
-fn known_issue_a_node_with_a_damaged_note_of_its_lineage_starts() {
+fn a_machine_with_a_damaged_seat_completes_no_five_until_it_has_rejoined() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
-    fs::write(folder.path().join("0.toml.served"), [0; 17]).unwrap();
-    let mut node = Process(serve(folder.path(), "orders", 0, port).spawn().unwrap());
-    let answers = || !field(port, "wait").is_empty();
-    eventually("it answers or exits", || answers() || node.0.try_wait().unwrap().is_some());
-    let code = node.0.try_wait().unwrap().and_then(|it| it.code());
-    assert_ne!(code, Some(2), "the note keeps the node from starting");
+    let damage = || fs::write(seat(&folder, 0), [0; 17]).unwrap();
+    let [first, others @ ..] = founded(&folder, port);
+    drop(first);
+    damage();
+    let first = start(&folder, port, [0]);
+    await_all_five(port);
+    stop_in_order([first].into_iter().chain(others));
+
+    let nodes = start(&folder, port, ALL);
+    await_all_five(port);
+    drop(nodes);
+    damage();
+    let _nodes = start(&folder, port, ALL);
+    assert_waits(port + 3, "replaced_process", "n0");
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert_eq!(read(port, "GET key"), "early");
+}
+
+/// Kills the nodes once their seats know that the present chain has committed. That follows the commit
+/// by a moment, but comes before their next confirmation, for which the first node's planned stop waits.
+fn stop_in_order(mut nodes: impl Iterator<Item = Process>) {
+    let mut first = nodes.next().unwrap();
+    signal(first.0.id(), Signal::TERM);
+    assert!(first.0.wait().unwrap().success());
 }
 
 /// The three that hang could form a chain of their own when they resume.
@@ -163,7 +199,7 @@ fn two_empty_disks_and_an_image_do_not_replace_three_voters() {
         Process(command.spawn().unwrap())
     });
     (3..5).for_each(|node| point(&first, node, &[0, 1, 2], port, port + 5));
-    assert_waits(port + 3, "blank_disks", "n0,n1,n2");
+    assert_waits(port + 3, "replaced_process", "n0,n1,n2");
 
     drop(spares);
     (3..5).for_each(|node| point(&first, node, &[0, 1, 2], port + 5, port));
@@ -172,18 +208,65 @@ fn two_empty_disks_and_an_image_do_not_replace_three_voters() {
 }
 
 #[test]
-fn two_directories_or_a_whole_cluster_move_without_an_order() {
-    let ([first, second, third], port) = ([(); 3].map(|()| TempDir::new().unwrap()), free_ports(5));
-    drop(founded(&first, port));
-    ALL.into_iter().for_each(|node| copy_directory(&first, &second, node));
-    let moved = start(&second, port, ALL);
-    await_all_five(port);
-    assert_eq!(read(port, "SET key later"), "OK");
-    drop(moved);
+fn any_number_of_directories_move_without_an_order() {
+    let (mut from, port) = (TempDir::new().unwrap(), free_ports(5));
+    drop(founded(&from, port));
+    for moving in [5, 2, 3] {
+        let to = TempDir::new().unwrap();
+        (0..moving).for_each(|node| move_directory(&from, &to, node, port));
+        let nodes = ALL.map(|node| start(if node < moving { &to } else { &from }, port, [node]));
+        await_all_five(port);
+        assert_eq!(read(port, "GET key"), "early");
+        drop(nodes);
+        (moving..5).for_each(|node| move_directory(&from, &to, node, port));
+        from = to;
+    }
+}
 
-    (0..2).for_each(|node| copy_directory(&second, &third, node));
-    let _nodes = (start(&third, port, [0, 1]), start(&second, port, [2, 3, 4]));
-    assert_eq!(read(port, "GET key"), "later");
+#[test]
+fn a_move_takes_the_seat_from_the_original_and_gives_it_to_one_copy() {
+    let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    let nodes = founded(&first, port);
+    signal(nodes[0].0.id(), Signal::STOP);
+    assert_unable(&move_step("out", &first, 0), "in use by another process");
+    drop(nodes);
+    assert_unable(&move_step("in", &first, 0), "is not moving");
+
+    assert!(move_step("out", &first, 0).status.success());
+    move_directory(&first, &second, 0, port);
+    assert_unable(&move_step("in", &second, 0), "is not moving");
+    let mut original = chainkv();
+    original.arg("serve").arg(first.path().join("0.toml"));
+    assert_unable(&feed(&mut original, ""), "chainkv move in");
+
+    let handover = first.path().join("data/0/seat.moving");
+    fs::write(&handover, [0; 17]).unwrap();
+    assert_unable(&move_step("in", &first, 0), "is damaged");
+    fs::remove_file(handover).unwrap();
+    assert_unable(&move_step("out", &first, 0), "nothing to hand over");
+    let _others = start(&first, port, [1, 2, 3, 4]);
+    let original = start(&first, port, [0]);
+    assert_waits(port + 1, "replaced_process", "n0");
+    drop(original);
+    let _moved = start(&second, port, [0]);
+    assert_eq!(read(port, "GET key"), "early");
+}
+
+/// A copy of the seat does not help, since the original might still be in use.
+#[test]
+fn directories_that_were_moved_by_hand_wait_and_lose_nothing_in_a_recovery() {
+    let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    drop(founded(&first, port));
+    for node in 0..2 {
+        copy_directory(&first, &second, node);
+        fs::copy(seat(&first, node), seat(&second, node)).unwrap();
+    }
+    let _nodes = (start(&second, port, [0, 1]), start(&first, port, [2, 3, 4]));
+    assert_waits(port + 2, "replaced_process", "n0,n1");
+    let recovery = on_ports("recover", port, "recover\n");
+    assert!(recovery.status.success());
+    assert!(text(&recovery).contains("served last: node 0, 1. You vouch"), "{}", text(&recovery));
+    assert_eq!(read(port, "GET key"), "early");
 }
 
 /// Hangs the nodes from `first_copy` on, and starts all five elsewhere: those on copies, and the rest empty.
@@ -193,7 +276,7 @@ fn assert_copies_of_hung_nodes_wait(first_copy: u16) {
     nodes.iter().for_each(|node| signal(node.0.id(), Signal::STOP));
     (first_copy..5).for_each(|node| copy_directory(&first, &spare, node));
     let _spares = start(&spare, port + 5, ALL);
-    assert_waits(port + 5, "blank_disks", "n0,n1,n2,n3,n4");
+    assert_waits(port + 5, "replaced_process", "n0,n1,n2,n3,n4");
 }
 
 #[test]
@@ -201,10 +284,8 @@ fn three_copies_and_two_empty_disks_are_no_cluster_that_has_moved() {
     assert_copies_of_hung_nodes_wait(2);
 }
 
-/// Nothing tells these from five nodes that were killed and moved.
 #[test]
-#[should_panic(expected = "a chain has formed")]
-fn known_issue_copies_of_five_hung_nodes_form_no_second_chain() {
+fn copies_of_five_hung_nodes_form_no_second_chain() {
     assert_copies_of_hung_nodes_wait(0);
 }
 
@@ -212,14 +293,14 @@ fn known_issue_copies_of_five_hung_nodes_form_no_second_chain() {
 fn two_disks_that_moved_earlier_do_not_make_three_copies_a_whole_cluster() {
     let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
     drop(founded(&first, port));
-    (0..2).for_each(|node| copy_directory(&first, &second, node));
+    (0..2).for_each(|node| move_directory(&first, &second, node, port));
     let nodes = (start(&second, port, [0, 1]), start(&first, port, [2, 3, 4]));
     await_all_five(port);
     (0..3).for_each(|_| assert_eq!(read(port, "SET key later"), "OK"));
     drop(nodes);
     (2..5).for_each(|node| copy_directory(&first, &second, node));
     let _nodes = start(&second, port, ALL);
-    assert_waits(port, "blank_disks", "n2,n3,n4");
+    assert_waits(port, "replaced_process", "n2,n3,n4");
 }
 
 fn await_all_five(port: u16) {
@@ -230,7 +311,7 @@ fn await_all_five(port: u16) {
 fn a_cluster_that_has_moved_may_restart_while_it_forms_its_first_chain() {
     let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
     drop(founded(&first, port));
-    ALL.into_iter().for_each(|node| copy_directory(&first, &second, node));
+    ALL.into_iter().for_each(|node| move_directory(&first, &second, node, port));
     let moved = start(&second, port, ALL);
     eventually("a chain is confirmed", || {
         ALL.iter().all(|it| field(port + it, "chain").contains('>'))
@@ -255,17 +336,23 @@ fn respelling_the_peers_is_no_move() {
     assert_eq!(read(port + 3, "GET key"), "early");
 }
 
-/// Node 4 is replaced at the same path and address, by a machine that differs in the files `own`. The old
-/// one returns when the replacement has the only copy of a write.
-fn assert_old_machine_is_told_apart(own: &[&str]) {
+/// Node 4 is replaced at the same path and address, by an empty machine or by an `image` of the old one's
+/// system disk. The old one returns when the replacement has the only copy of a write.
+fn assert_old_machine_is_told_apart(is_image: bool) {
     let ([folder, old, new], port) = ([(); 3].map(|()| TempDir::new().unwrap()), free_ports(5));
     let take = |from: &TempDir, to: &TempDir| {
         fs::create_dir_all(to.path().join("data")).unwrap();
-        own.iter().for_each(|it| fs::rename(from.path().join(it), to.path().join(it)).unwrap());
+        for name in ["data/4", "4.toml.seat"] {
+            fs::rename(from.path().join(name), to.path().join(name)).unwrap();
+        }
     };
     let [n0, n1, n2, n3, n4] = founded(&folder, port);
     drop(n4);
     take(&folder, &old);
+    if is_image {
+        // A link has the file's time of birth, as a block-level image does, and keeps its contents.
+        fs::hard_link(seat(&old, 4), seat(&folder, 4)).unwrap();
+    }
     let replacement = start(&folder, port, [4]);
     await_all_five(port);
     drop((n2, n3));
@@ -275,17 +362,64 @@ fn assert_old_machine_is_told_apart(own: &[&str]) {
     (0..2).for_each(|node| fs::remove_dir_all(folder.path().join(format!("data/{node}"))).unwrap());
     take(&folder, &new);
     take(&old, &folder);
-    let _nodes = start(&folder, port, ALL);
-    assert_waits(port + 2, "blank_disks", "n0,n1,n4");
+    let (_others, returned) = (start(&folder, port, [0, 1, 2, 3]), start(&folder, port, [4]));
+    assert_waits(port + 2, "replaced_process", "n4");
+    drop(returned);
+    take(&folder, &old);
+    take(&new, &folder);
+    let _replacement = start(&folder, port, [4]);
+    assert_eq!(read(port + 2, "GET key"), "acknowledged");
 }
 
 #[test]
 fn a_replacement_may_have_the_same_machine_id_path_and_address() {
-    assert_old_machine_is_told_apart(&["data/4", "4.toml.place"]);
+    assert_old_machine_is_told_apart(false);
 }
 
 #[test]
-#[should_panic(expected = "a chain has formed")]
-fn known_issue_a_replacement_may_be_an_exact_clone_of_the_system_disk() {
-    assert_old_machine_is_told_apart(&["data/4"]);
+fn a_replacement_may_be_an_exact_clone_of_the_system_disk() {
+    assert_old_machine_is_told_apart(true);
+}
+
+/// The image is from before the chain whose only intact replica is the original.
+#[test]
+fn an_image_that_never_ran_completes_no_five_if_any_seat_knows_of_a_later_chain() {
+    let ([folder, image], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    let [n0, n1, n2, n3, n4] = founded(&folder, port);
+    signal(n4.0.id(), Signal::STOP);
+    copy_directory(&folder, &image, 4);
+    fs::hard_link(seat(&folder, 4), seat(&image, 4)).unwrap();
+    signal(n4.0.id(), Signal::CONT);
+    drop((n2, n3));
+    assert_eq!(read(port, "SET key acknowledged"), "OK");
+    drop((n0, n1, n4));
+
+    [0, 1, 4]
+        .iter()
+        .for_each(|node| fs::remove_dir_all(folder.path().join(format!("data/{node}"))).unwrap());
+    copy_directory(&image, &folder, 4);
+    fs::rename(seat(&image, 4), seat(&folder, 4)).unwrap();
+    let _nodes = start(&folder, port, ALL);
+    assert_waits(port + 2, "replaced_process", "n4");
+}
+
+/// Node 0 has its seat with its data, as where its own folder is read-only.
+#[test]
+fn a_recovery_outlasts_the_disk_of_a_machine_that_had_its_seat_there() {
+    let ([first, spare], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    fs::create_dir_all(first.path().join("data/0")).unwrap();
+    fs::write(first.path().join("data/0/seat"), "").unwrap();
+    drop(founded(&first, port));
+    let nodes = start(&first, port, ALL);
+    assert_eq!(read(port, "GET key"), "early");
+    drop(nodes);
+    assert!(!seat(&first, 0).exists());
+
+    let recovered = (start(&first, port, [0]), start(&spare, port, [1, 2]));
+    assert!(on_ports("recover", port, "recover\n").status.success());
+    assert_eq!(redis(port, "SET key acknowledged"), "OK");
+    drop(recovered);
+    fs::remove_dir_all(first.path().join("data/0")).unwrap();
+    let _nodes = start(&first, port, ALL);
+    assert_waits(port + 3, "replaced_process", "n0");
 }

@@ -149,6 +149,42 @@ fn all_credentials_are_replaced_while_the_cluster_serves() {
     cluster.await_logged(0, "certificate");
 }
 
+/// The old machines saw nothing of the recovery, so to them it was a plain power cut, and they must serve.
+#[test]
+fn clients_refuse_the_machines_that_a_recovery_abandoned_once_the_authority_is_replaced() {
+    let mut old = Secured::serving();
+    assert_eq!(old.redis(0, "SET key early"), "OK");
+    old.nodes.clear();
+    let mut new = Secured { nodes: Vec::new(), ports: old.ports, dir: TempDir::new().unwrap() };
+    assert!(
+        feed(Command::new("cp").arg("-aT").args([old.path(""), new.path("")]), "").status.success()
+    );
+    new.nodes = (0..3).map(|node| new.start(node)).collect();
+    eventually("the three wait", || {
+        (0..3).all(|node| new.redis(node, "CHAINKV STATUS").contains("wait:absent_nodes"))
+    });
+    let recovery = new.operate(&["recover", "--yes"]);
+    assert!(recovery.status.success(), "{}", text(&recovery));
+    for advice in ["served last: node 0, 1, 2.", "ABANDONED", "chainkv rotate"] {
+        assert!(text(&recovery).contains(advice), "{}", text(&recovery));
+    }
+    assert_eq!(new.redis(0, "SET key later"), "OK");
+
+    new.nodes.clear();
+    for step in ["prepare", "switch", "finish"] {
+        assert!(
+            feed(chainkv().args(["rotate", step, "--dir"]).arg(new.path("")), "").status.success()
+        );
+    }
+    old.nodes = (0..5).map(|node| old.start(node)).collect();
+    eventually("the old machines serve", || old.redis(0, "GET key") == "early");
+    assert!(new.redis(0, "GET key").contains("verify failed"));
+
+    old.nodes.clear();
+    new.nodes = (0..5).map(|node| new.start(node)).collect();
+    eventually("the new machines serve", || new.redis(0, "GET key") == "later");
+}
+
 #[test]
 fn only_a_client_with_tls_and_the_password_is_served() {
     let cluster = Secured::serving();

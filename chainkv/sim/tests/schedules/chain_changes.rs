@@ -185,3 +185,28 @@ fn a_damaged_node_is_mended_though_it_has_promised_a_chain_that_never_started() 
 fn such_a_node_is_mended_though_its_damage_keeps_it_from_catching_up() {
     mend_after_a_promise_of_a_chain_that_never_started(120);
 }
+
+/// The old head's log parts from the others' after several chunks. Once it has restarted it asks for
+/// those again and again, since only a quorum may have it cut its own entry off.
+#[test]
+fn five_form_a_chain_though_one_with_a_dead_end_restarts_before_it_confirms() {
+    for seed in 0..16 {
+        let mut lab = Lab::new(seed);
+        (lab.settings.checkpoint_bytes, lab.settings.log_retain_bytes) = (1 << 20, 1 << 20);
+        lab.start(&ALL);
+        lab.recover(&ALL);
+        let [head, others @ ..] = lab.order_of_chain();
+        (0..8).for_each(|_| lab.set(head, "key", &"v".repeat(100)));
+        lab.split(&[&others]);
+        lab.send(head, "SET key lost");
+        lab.await_chain(&others);
+
+        lab.start(&ALL);
+        lab.split(&[&ALL]);
+        lab.lose(|_, to, kind| to == head && kind == "confirm");
+        lab.until(|lab| others.iter().any(|&it| lab.field(it, "chain") != "none"));
+        lab.start(&[head]);
+        lab.lose(|_, _, _| false);
+        lab.await_chain(&ALL);
+    }
+}

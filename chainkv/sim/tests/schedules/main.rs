@@ -22,6 +22,7 @@ mod nemesis;
 mod network;
 mod random;
 mod replacements;
+mod returning_originals;
 mod scans;
 mod short_of_cpu;
 mod slow_links;

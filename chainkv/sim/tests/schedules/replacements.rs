@@ -150,7 +150,7 @@ fn lose_the_rest_of_its_chain(lab: &mut Lab) {
 
 fn only_the_replacement_makes_up_five(lab: &mut Lab) {
     assert_eq!(lab.persist(2, "GET key"), None);
-    assert_waits(lab, &[0, 1, 2, 3, OLD], "blank_disks n0,n1,n4");
+    assert_waits(lab, &[0, 1, 2, 3, OLD], "replaced_process n4");
     lab.split(&[&[0, 1, 2, 3, NEW]]);
     lab.start(&[NEW]);
     assert_eq!(lab.get(2, "key"), "acknowledged");
@@ -199,14 +199,13 @@ fn nodes_that_only_confirmed_a_replacement_know_of_it_after_a_restart() {
 
 /// Leaves a write on the old machine of node 4 alone, which is off, beside a rolled-back disk and an empty
 /// one. A new machine stands for it: empty, or with an earlier `copy` of its directory.
-fn with_the_intact_machine_off(copy: bool, fillers: usize) -> Lab {
+fn with_the_intact_machine_off(copy: bool) -> Lab {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     let disks = [0, OLD].map(|machine| lab.disk(machine));
     lab.kill(&[2, 3]);
     lab.await_chain(&[0, 1, OLD]);
     lab.set(0, "key", "acknowledged");
-    (0..fillers).for_each(|_| lab.set(0, "filler", &"v".repeat(300)));
     lab.add_machine(4);
     lab.kill(&[OLD]);
     lab.put_disk(0, &disks[0]);
@@ -227,20 +226,89 @@ fn put_the_old_machine_back(lab: &mut Lab) {
 }
 
 #[test]
-fn an_empty_replacement_does_not_make_up_all_five() {
-    let mut lab = with_the_intact_machine_off(false, 0);
-    assert_waits(&mut lab, &[0, 2, 3], "replaced_process n4");
-    assert_eq!(lab.persist(2, "GET key"), None);
+fn a_new_machine_does_not_make_up_all_five_whether_it_is_empty_or_has_an_old_copy() {
+    for copy in [false, true] {
+        let mut lab = with_the_intact_machine_off(copy);
+        assert_waits(&mut lab, &[0, 1, 2, 3, NEW], "replaced_process n4");
+        assert_eq!(lab.persist(2, "GET key"), None);
+        put_the_old_machine_back(&mut lab);
+        assert_eq!(lab.get(2, "key"), "acknowledged");
+    }
+}
+
+#[test]
+fn a_recovery_with_that_machine_leaves_the_write_in_superseded_files() {
+    for copy in [false, true] {
+        let mut lab = with_the_intact_machine_off(copy);
+        lab.recover(&[2, 0, 1, 3, NEW]);
+        put_the_old_machine_back(&mut lab);
+        assert_eq!(read_superseded(&lab, OLD), "acknowledged");
+    }
+}
+
+#[test]
+fn a_new_machine_on_an_old_copy_does_not_make_up_five_that_were_all_rolled_back() {
+    let (mut lab, present) = (Lab::founded(1), [0, 1, 2, 3, NEW]);
+    lab.set(0, "key", "early");
+    let disks = ALL.map(|machine| lab.disk(machine));
+    lab.start(&ALL);
+    lab.set(0, "key", "acknowledged");
+    lab.kill(&ALL);
+    lab.add_machine(4);
+    present.iter().zip(&disks).for_each(|(&machine, disk)| lab.put_disk(machine, disk));
+    lab.split(&[&present]);
+    lab.start(&present);
+    assert_waits(&mut lab, &present, "replaced_process n4");
     put_the_old_machine_back(&mut lab);
     assert_eq!(lab.get(2, "key"), "acknowledged");
 }
 
 #[test]
-fn a_recovery_with_that_replacement_leaves_the_write_in_superseded_files() {
-    let mut lab = with_the_intact_machine_off(false, 0);
-    lab.recover(&[2, 0, 1, 3, NEW]);
-    put_the_old_machine_back(&mut lab);
-    assert_eq!(read_superseded(&lab, OLD), "acknowledged");
+fn a_replaced_machine_does_not_make_up_five_though_every_disk_that_knew_of_that_is_lost() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "early");
+    let disks = ALL.map(|machine| lab.disk(machine));
+    lab.add_machine(4);
+    lab.kill(&[OLD]);
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[NEW]);
+    lab.await_chain(&[0, 1, 2, 3, NEW]);
+    lab.set(0, "key", "acknowledged");
+    lab.kill(&[NEW]);
+    (0..OLD).for_each(|machine| lab.put_disk(machine, &disks[machine]));
+    lab.split(&[&ALL]);
+    lab.start(&ALL);
+    assert_waits(&mut lab, &ALL, "replaced_process n4");
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[NEW]);
+    assert_eq!(lab.get(2, "key"), "acknowledged");
+}
+
+/// The chain that follows a death has only the others, so nothing asks for that machine any more.
+#[test]
+fn a_power_cut_needs_no_operator_if_the_chain_had_gone_on_without_the_replaced_machine() {
+    let mut lab = Lab::founded(1);
+    lab.kill(&[OLD]);
+    lab.set(0, "key", "acknowledged");
+    lab.wait(Span::secs(1));
+    lab.add_machine(4);
+    lab.split(&[&[0, 1, 2, 3, NEW]]);
+    lab.start(&[0, 1, 2, 3, NEW]);
+    assert_eq!(lab.get(2, "key"), "acknowledged");
+}
+
+/// Each cut falls a little later in the chain change that follows the one before.
+#[test]
+fn a_power_cut_needs_no_operator_wherever_it_falls_in_a_chain_change() {
+    let mut lab = Lab::founded(1);
+    lab.set(0, "key", "acknowledged");
+    for step in 0..100 {
+        lab.start(&ALL);
+        lab.until(|lab| ALL.iter().any(|&machine| lab.is_proposing(machine)));
+        lab.wait(Span::micros(150 * step));
+    }
+    lab.start(&ALL);
+    assert_eq!(lab.get(2, "key"), "acknowledged");
 }
 
 #[test]
@@ -249,65 +317,6 @@ fn a_replacement_that_has_served_may_be_one_of_two_disks_lost_in_a_power_cut() {
     lab.wipe(&[0, NEW]);
     lab.start(&[0, 1, 2, 3, NEW]);
     assert_eq!(lab.get(2, "key"), "early");
-}
-
-/// Nothing tells this from a power cut, one lost disk and one directory that has moved.
-#[test]
-#[should_panic(expected = "the earlier state serves")]
-fn known_issue_an_old_copy_on_a_new_machine_does_not_make_up_all_five() {
-    let mut lab = with_the_intact_machine_off(true, 0);
-    assert_eq!(lab.persist(2, "GET key"), None, "the earlier state serves");
-}
-
-/// Either side may have only logged its writes, or have checkpointed them and trimmed its log.
-#[test]
-fn an_intact_replica_that_five_went_on_without_keeps_its_write_and_rejoins() {
-    for (before, after) in [(0, 0), (0, 60), (60, 0), (60, 30), (60, 63), (30, 90)] {
-        let mut lab = with_the_intact_machine_off(true, before);
-        lab.await_chain(&[0, 1, 2, 3, NEW]);
-        (0..after).for_each(|_| lab.set(2, "filler", &"w".repeat(300)));
-        put_the_old_machine_back(&mut lab);
-        assert_eq!(read_superseded(&lab, OLD), "acknowledged", "with {before} and {after} fillers");
-    }
-}
-
-/// Five have gone on without the intact machine, so far that it needs a snapshot.
-fn with_the_intact_machine_left_behind(fillers: usize) -> Lab {
-    let mut lab = with_the_intact_machine_off(true, fillers);
-    lab.await_chain(&[0, 1, 2, 3, NEW]);
-    (0..fillers + 60).for_each(|_| lab.set(2, "filler", &"w".repeat(300)));
-    lab
-}
-
-#[test]
-fn an_intact_replica_that_is_sealed_before_any_heartbeat_keeps_its_write() {
-    let mut lab = with_the_intact_machine_left_behind(0);
-    lab.kill(&[NEW]);
-    lab.split(&[&ALL]);
-    lab.lose(|_, to, kind| to == OLD && kind != "seal");
-    lab.start(&[OLD]);
-    let promised = lab.field(OLD, "promised");
-    lab.until(|lab| lab.field(OLD, "promised") != promised);
-    lab.lose(|_, _, _| false);
-    lab.await_chain(&ALL);
-    assert_eq!(read_superseded(&lab, OLD), "acknowledged");
-}
-
-#[test]
-fn an_intact_replica_that_restarts_after_hearing_of_the_five_keeps_its_write() {
-    for fillers in [0, 30] {
-        let mut lab = with_the_intact_machine_left_behind(fillers);
-        lab.kill(&[0, 1, 2, 3, NEW]);
-        lab.split(&[&ALL]);
-        lab.start(&ALL);
-        for _ in 0..3 {
-            lab.wait(Span::secs(10));
-            lab.start(&[OLD]);
-        }
-        lab.recover(&[2, 0, 1, 3, OLD]);
-        lab.await_chain(&ALL);
-        assert_eq!(read_superseded(&lab, OLD), "acknowledged", "with {fillers} fillers");
-    }
 }
 
 /// Three nodes have two machines, of which either may stand for them, and any disk may be emptied.
@@ -349,10 +358,8 @@ fn a_recovery_outlasts_every_machine_that_took_part() {
     the_absent_machines_return_beside(|lab| lab.add_machine(0));
 }
 
-/// A simulated machine has nowhere to note the recovery, so this looks like a power cut and one lost disk.
 #[test]
-#[should_panic(expected = "the old history serves")]
-fn known_issue_a_recovery_outlasts_the_disk_of_a_machine_that_could_not_note_it() {
+fn a_recovery_outlasts_the_disk_of_the_only_old_machine_that_took_part() {
     the_absent_machines_return_beside(|lab| {
         lab.wipe(&[0]);
         0

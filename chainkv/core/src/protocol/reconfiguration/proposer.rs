@@ -6,7 +6,7 @@
 //! log holds everything that was committed.
 
 use super::Reason;
-use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum};
+use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum, next_era};
 use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -298,10 +298,7 @@ impl Protocol {
         let voters =
             proposal.reports.iter().filter(|(_, status)| status.voted_in.is_some()).count();
         if found == Ok(Quorum::AllFive) && proposal.eras_begun < ERAS_TO_BEGIN {
-            // Rolls are ordered by epoch, and remember epochs that five old disks have forgotten.
-            let on_rolls = proposal.seats.iter().flatten().map(Seat::highest_epoch);
-            let counter = on_rolls.fold(proposal.epoch, Epoch::max).counter;
-            let epoch = Epoch { counter, ..proposal.epoch }.first_of_next_era();
+            let epoch = next_era(proposal.epoch, proposal.seats.iter().flatten());
             let begun = proposal.eras_begun + 1;
             info!(io.host, "proposing {epoch:?} because only {voters} of the five are voters");
             return self.seal_for(io, epoch, begun, now);

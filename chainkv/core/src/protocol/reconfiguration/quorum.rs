@@ -2,7 +2,7 @@
 
 use super::ForceError;
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
-use crate::{Member, NODES, Processes, Seat, Status, seat};
+use crate::{Epoch, Member, NODES, Processes, Seat, Status, seat};
 use alloc::vec::Vec;
 use reprise_host::NodeId;
 
@@ -52,6 +52,13 @@ pub fn find_quorum<'a>(
     }
     let replaced = seat::lacking(&seats, &nodes[0].1.lineage);
     if replaced.is_empty() { Ok(Quorum::AllFive) } else { Err(NoQuorum::Replaced(replaced)) }
+}
+
+/// The epoch for which five that were sealed for `epoch` are sealed again. Signatures are ordered by
+/// epoch, so it is above all on their rolls, even those that five old disks have forgotten.
+pub fn next_era<'a>(epoch: Epoch, seats: impl Iterator<Item = &'a Seat>) -> Epoch {
+    let highest = seats.map(Seat::highest_epoch).fold(epoch, Epoch::max);
+    Epoch { counter: highest.counter, ..epoch }.first_of_next_era()
 }
 
 pub(in crate::protocol) fn has_three_voters<'a>(
