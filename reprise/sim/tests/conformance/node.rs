@@ -188,6 +188,13 @@ impl ScriptedNode {
                 });
                 if kind == "job" { host.spawn(job) } else { host.spawn_io(job) }
             }
+            ["seat"] => answer = String::from_utf8(host.read_seat().unwrap()).unwrap(),
+            ["seat", text] => {
+                let text = text.to_string();
+                host.spawn_io(Box::new(move |host| {
+                    Box::new(format!("seat {:?}", host.write_seat(text.as_bytes())))
+                }));
+            }
             ["exit"] => {
                 let disk = host.disk();
                 host.exit(format_args!("as told"));

@@ -29,6 +29,7 @@ pub const STORIES: &[(&str, Story)] = stories![
     a_client_is_silent_until_it_sends,
     an_expedited_message_passes_the_backlog,
     an_exit_keeps_the_disk_and_nothing_else,
+    a_seat_is_empty_at_first_and_outlasts_the_process,
     peers_talk_over_a_connection_and_hear_of_its_end,
 ];
 
@@ -193,6 +194,21 @@ fn an_exit_keeps_the_disk_and_nothing_else(s: &mut Script) {
     s.hear(c, "2 bytes from n1");
     s.tell(c, "send 1 3");
     s.hear(peer, "3 bytes from n0");
+}
+
+fn a_seat_is_empty_at_first_and_outlasts_the_process(s: &mut Script) {
+    let c = s.listen(0);
+    s.ask(c, "seat", "");
+    for text in ["first", "last"] {
+        s.tell(c, &format!("seat {text}"));
+        s.hear(c, "seat Ok(())");
+    }
+    s.send(c, "exit\n");
+    s.then(Step::ExpectEnd(c));
+    s.then(Step::Restart(NodeId(0)));
+    let (c, other) = (s.listen(0), s.listen(1));
+    s.ask(c, "seat", "last");
+    s.ask(other, "seat", "");
 }
 
 fn peers_talk_over_a_connection_and_hear_of_its_end(s: &mut Script) {

@@ -65,6 +65,38 @@ fn stale_clients_reach_the_old_machine() {
     assert_eq!([served(false), served(true)], [[true, false], [true, true]]);
 }
 
+/// Counts in its seat how often its machine has booted.
+struct BootCounter;
+
+impl Toy for BootCounter {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<BootCounter> {
+        let mut seat = host.read_seat().unwrap();
+        let boots = seat.len();
+        say!(host, "booted {boots}");
+        seat.push(0);
+        host.spawn_io(Box::new(move |host| Box::new(host.write_seat(&seat))));
+        Some(BootCounter)
+    }
+}
+
+impl Node for BootCounter {
+    fn handle(&mut self, _: &mut dyn Host, _: Event<'_>) {}
+}
+
+#[test]
+fn a_seat_outlasts_its_disk_and_stays_with_its_machine() {
+    let fault = |at, action| json!({ "at": at, "lasts": "200ms", "target": { "nodes": [0] }, "do": action });
+    let story = tell::<BootCounter>(&plan(json!([
+        fault("1s", json!("power_loss")),
+        fault("1.5s", json!("wipe")),
+        fault("2s", json!({ "rollback": { "by": "1.5s" } })),
+        fault("2.5s", json!({ "spare": { "hangs_for": "0s" } })),
+        fault("3s", json!("crash")),
+    ])));
+    let boots = Vec::from_iter(story.numbers(0, "booted").into_iter().map(|(_, boots)| boots));
+    assert_eq!(boots, [0, 1, 2, 3, 0, 1]);
+}
+
 /// Node 1 keeps a connection to node 0, and writes to it.
 struct Caller(Option<ConnId>);
 
