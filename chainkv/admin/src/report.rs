@@ -85,6 +85,12 @@ pub fn findings(answered: &[&Status], members: usize, unheard: &[String]) -> Vec
         if status.is("damage_found") {
             lines.push(format!("Node {node} found its data DAMAGED, and has yet to be rebuilt."));
         }
+        if status.is("unseen_loss") {
+            lines.push(format!(
+                "Node {node} has SET ASIDE WRITES that may have been confirmed, and that no recovery dropped.\n\
+                 Read its `superseded.*` files, and then delete `superseded.unseen` from its directory."
+            ));
+        }
         if status.field("slow") == "stopping" {
             lines.push(format!("Node {node} is handing over before a planned stop."));
         } else if let Some(percent) = (100 * copied).checked_div(total) {

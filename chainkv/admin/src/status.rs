@@ -110,6 +110,11 @@ impl Survey {
         Survey { statuses, serving, members, findings }
     }
 
+    /// Whether some node has set writes aside that no person has seen yet.
+    pub fn has_unseen_loss(&self) -> bool {
+        self.statuses.iter().flatten().any(|status| status.is("unseen_loss"))
+    }
+
     /// Whether all five serve in one chain and none is stopping or slow, so that one may be taken down.
     pub fn is_steady(&self) -> bool {
         let is_steady = |it: &Status| {

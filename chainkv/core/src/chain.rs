@@ -99,10 +99,6 @@ impl Epoch {
     pub(crate) fn first_of_next_era(self) -> Epoch {
         Epoch { counter: (self.counter | u64::from(u32::MAX)) + 1, ..self }
     }
-
-    pub(crate) fn era(self) -> u64 {
-        self.counter >> u32::BITS
-    }
 }
 
 impl fmt::Debug for Epoch {
@@ -153,9 +149,11 @@ pub struct Chain {
     pub epoch: Epoch,
     /// Head first, tail last.
     pub members: Vec<Member>,
+    /// Whether three voters picked the log that it began with. Formats before 5 did not record that.
+    pub by_voters: bool,
 }
 
-layout!(struct Chain { epoch, members } if |chain| (1..=NODES).contains(&chain.members.len()));
+layout!(struct Chain { epoch, members, by_voters } if |chain| (1..=NODES).contains(&chain.members.len()));
 
 impl Chain {
     pub(crate) fn route(&self) -> Route {

@@ -27,6 +27,7 @@ mod download;
 pub mod engine;
 mod entry;
 mod gateway;
+mod history;
 mod io;
 mod lineage;
 mod links;
@@ -47,6 +48,7 @@ pub use command::{Command, Condition, Reply};
 pub use config::{Config, Secrets};
 pub use constants::NODES;
 pub use entry::{Entry, RequestId};
+pub use history::{History, Mark};
 pub use io::Timer;
 pub use lineage::{Ancestor, Lineage, LineageId};
 pub use message::{

@@ -6,14 +6,11 @@ use crate::codec::layout;
 use crate::{Epoch, Position};
 use core::fmt;
 
-/// A disk that has missed more forced recoveries than this is taken for an unrelated one.
+/// How many ancestors a lineage names. It always names the nearest half of them, and the rest give way to
+/// any earlier one that a peer turns out to be in.
 const ANCESTORS: usize = 8;
-/// In an ID, this stands for any greater number of open entries too.
-const OPEN_MAX: u64 = 0xffff;
 
-/// Identifies a lineage. It is random, because two recoveries may know nothing of each other. Its last
-/// two bytes count the *open* entries of the log that it went on from: those from the first START on
-/// that was not known to have committed.
+/// Identifies a lineage. It is random, because two recoveries may know nothing of each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LineageId(pub u64);
 
@@ -65,13 +62,21 @@ impl Lineage {
         Lineage { id: LineageId(1), epoch, fork, ancestors }
     };
 
-    /// The lineage that a chain of this `epoch` begins after `fork`, which has so many `open` entries.
-    pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position, open: u64) -> Lineage {
+    /// The lineage that a chain of this `epoch` begins after `fork`.
+    pub(crate) fn child(&self, random: u64, epoch: Epoch, fork: Position) -> Lineage {
         let mut ancestors = self.ancestors.map(|it| Ancestor { kept: it.kept.min(fork), ..it });
         ancestors.rotate_right(1);
         ancestors[0] = Ancestor { id: self.id, kept: fork };
-        let id = LineageId(random.max(OPEN_MAX + 1) & !OPEN_MAX | open.min(OPEN_MAX));
+        let id = LineageId(random.max(Lineage::UNRECORDED.id.0 + 1));
         Lineage { id, epoch, fork, ancestors }
+    }
+
+    /// The same lineage, which now names this distant ancestor too.
+    pub(crate) fn naming(mut self, ancestor: Ancestor) -> Lineage {
+        let distant = &mut self.ancestors[ANCESTORS / 2..];
+        distant.rotate_right(1);
+        distant[0] = ancestor;
+        self
     }
 
     /// The ancestors that it names, parent first.
@@ -87,15 +92,9 @@ impl Lineage {
         self.kept_of(ancestor).is_some()
     }
 
-    /// Whether a log that ends at `last` may hold writes that a recovery lacked, though it ranks below
-    /// what was kept. Only a START that never committed can outrank them.
-    pub(crate) fn may_have_dropped(&self, last: Position) -> bool {
-        let children = [self.id].into_iter().chain(self.ancestors.map(|it| it.id));
-        children.zip(self.ancestors).any(|(child, Ancestor { kept, .. })| {
-            let open = child.0 & OPEN_MAX;
-            let is_beside_open = open == OPEN_MAX || (open > 0 && last.index + open > kept.index);
-            last.epoch < kept.epoch && is_beside_open
-        })
+    /// Whether a log that ends here has a START of this lineage, and not only what its recovery picked.
+    pub(crate) fn has_begun_by(&self, last: Position) -> bool {
+        last.epoch >= self.epoch
     }
 
     /// The position up to which this lineage has the history of `ancestor`, if it descends from it.

@@ -5,8 +5,8 @@ use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
 use crate::{
-    BootId, Chain, Entry, Epoch, Joined, Lineage, LineageId, Member, NODES, Position, Processes,
-    RequestId, Route, codec,
+    BootId, Chain, Entry, Epoch, History, Joined, Lineage, LineageId, Member, NODES, Position,
+    Processes, RequestId, Route, codec,
 };
 use alloc::boxed::Box;
 use alloc::vec::Vec;
@@ -66,8 +66,15 @@ pub enum Message {
     /// Asks for what follows `last` or, if the peer's log lacks that, what follows `matched`.
     /// Further chunks may follow the first, up to `extra_bytes`.
     Fetch { last: Position, matched: u64, extra_bytes: u64 },
-    /// Part of a log that has this `last_position`, and is committed up to `committed`.
-    Fetched { after: Position, entries: Vec<Entry>, last_position: Position, committed: u64 },
+    /// Part of a log that has this `last_position`, and is committed up to `committed`. Its `history`
+    /// is left empty if it holds the request's `last`.
+    Fetched {
+        after: Position,
+        entries: Vec<Entry>,
+        last_position: Position,
+        committed: u64,
+        history: History,
+    },
     /// That part of the log is trimmed, but the state after `snapshot`, or a later one, can be had.
     SnapshotOffer { snapshot: Position },
     /// Asks for part of a file, of a snapshot that has at least the entries up to `reach`. With
@@ -103,7 +110,7 @@ layout!(enum Message {
     13: Confirm { chain, quorum, log, processes, forks },
     14: Confirmed { epoch },
     15: Fetch { last, matched, extra_bytes },
-    16: Fetched { after, entries, last_position, committed },
+    16: Fetched { after, entries, last_position, committed, history },
     17: SnapshotOffer { snapshot },
     18: SnapshotFetch { reach, file, offset, length, verify },
     19: SnapshotChunk { file, offset, bytes },

@@ -48,7 +48,8 @@ struct Chain(Epoch, Vec<Member>);
 
 impl From<Chain> for core::Chain {
     fn from(Chain(epoch, members): Chain) -> Self {
-        Self { epoch: epoch.into(), members: members.into_iter().map(Into::into).collect() }
+        let members = members.into_iter().map(Into::into).collect();
+        Self { epoch: epoch.into(), members, by_voters: false }
     }
 }
 
@@ -142,7 +143,7 @@ impl<Lane: Into<core::Lane>> From<Summary<Lane>> for core::Summary {
             lanes: lanes.into_iter().map(Into::into).collect(),
         };
         let sessions = sessions.map(|it| it.map(session));
-        Self { applied: applied.into(), chain: chain.map(Into::into), sessions }
+        Self::without_history(applied.into(), chain.map(Into::into), sessions)
     }
 }
 

@@ -49,7 +49,7 @@ pub fn message(bytes: &[u8]) -> String {
         }
         Message::Confirmed { epoch } => format!("confirmed {epoch:?}"),
         Message::Fetch { last, matched, .. } => format!("fetch after {last:?}, or else #{matched}"),
-        Message::Fetched { after, entries, last_position, committed } => {
+        Message::Fetched { after, entries, last_position, committed, .. } => {
             let entries = list(entries.iter().map(entry));
             format!(
                 "fetched after {after:?}, of a log to {last_position:?} committed to #{committed}: {entries}"

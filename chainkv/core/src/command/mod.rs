@@ -18,6 +18,7 @@
 //! 5. List it in `docs/chainkv/clients.md`.
 
 mod execute;
+mod text;
 pub(crate) mod transfer_ids;
 
 pub(crate) use execute::{

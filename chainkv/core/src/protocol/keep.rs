@@ -110,7 +110,7 @@ impl Protocol {
         self.catch_up.stop();
         // A peer may have told of a chain that came after the backup.
         self.route = None;
-        let lineage = own.child(io.host.random(), epoch, last, self.store.open_entries());
+        let lineage = own.child(io.host.random(), epoch, last);
         emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
         self.enter_lineage(io, lineage);
     }

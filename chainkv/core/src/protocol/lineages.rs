@@ -8,7 +8,9 @@ use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::storage::Store;
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
+use crate::{
+    Ancestor, CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status,
+};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -101,12 +103,22 @@ impl Protocol {
         let now = io.host.now();
         self.lineages.heard[from.index()] = Some((status, now));
         if status.lineage.id != self.lineage().id {
+            self.recognise_ancestor(&status.lineage);
             self.consider_following(io, &status.lineage, now)?;
         }
         if status.lineage.id == self.lineage().id {
             self.on_status(io, from, status);
         }
         Ok(())
+    }
+
+    /// A peer can follow only a lineage that names its own as an ancestor, however many recoveries ago.
+    fn recognise_ancestor(&mut self, other: &Lineage) {
+        if !self.lineage().descends_from(other)
+            && let Some(kept) = self.store.applied_history().end_of(other.epoch)
+        {
+            self.store.log.set_lineage(self.lineage().naming(Ancestor { id: other.id, kept }));
+        }
     }
 
     fn consider_following(

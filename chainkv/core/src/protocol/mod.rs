@@ -11,7 +11,6 @@ mod catch_up;
 mod dear_reads;
 mod health;
 mod keep;
-mod last_copies;
 mod lease;
 mod lineages;
 mod mend;
@@ -73,8 +72,6 @@ pub(crate) struct Protocol {
     log_room: LogRoom,
     /// The snapshot for whose sake this process has emptied a used disk, in its present lineage.
     emptied_for: Option<Position>,
-    /// A START that this node has heard of, from an era in which its disk had made no promise.
-    missed_start: Option<Epoch>,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -108,7 +105,6 @@ impl Protocol {
             room: Room::default(),
             log_room: LogRoom::Enough,
             emptied_for: None,
-            missed_start: None,
             lineages: Lineages::new(&store),
             store,
             voted_in: None,
@@ -158,23 +154,21 @@ impl Protocol {
             Message::Fetch { last, matched, extra_bytes } => {
                 self.sender.on_fetch(io, &mut self.store, from, (last, matched), extra_bytes)
             }
-            Message::Fetched { after, entries, last_position, committed } => {
+            Message::Fetched { after, entries, last_position, committed, history } => {
                 self.health.gaps.answered(from);
-                let fetched = Fetched { after, entries, last_position, committed };
+                let fetched = Fetched { after, entries, last_position, committed, history };
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
                 let end = Entry::end_of(&fetched.entries, after);
                 if self.copy_limit().is_none_or(|limit| end <= limit)
-                    && self.may_take_entries(io, from, &fetched)?
+                    && self.may_merge(io, from, &fetched)?
                     && self.catch_up.on_fetched(io, &mut self.store, need, from, fetched)
                 {
                     self.copied_from(io, from);
                 }
             }
             Message::SnapshotOffer { snapshot } => {
-                if self.may_take_snapshot(io, from, snapshot)? {
-                    self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
-                }
+                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
             Message::SnapshotFetch { reach, file, offset, length, verify } => {
                 let answer =
@@ -227,6 +221,7 @@ impl Protocol {
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
+        self.store.unseen_loss.tick(io.host);
         self.sender.tick();
         self.store.tick_loans(io.host);
         // Their jobs would keep a snapshot from being installed.
@@ -446,14 +441,16 @@ impl Protocol {
                     file => self.catch_up.snapshot.written(io, file?),
                 }
             }
-            JobOutput::Duplicated(Ok(last), engine) => {
-                store.duplicated(last, engine);
+            JobOutput::WritesSaved { saved: Ok(suffix), is_unexpected } => {
+                store.writes_saved(suffix, is_unexpected);
                 self.catch_up.wake();
             }
-            JobOutput::Duplicated(Err(error), _) => {
-                warning!(io.host, "the data could not be copied: {error}");
-                return Err(self.set_lost_writes_aside(io));
+            // Renaming the files needs no room.
+            JobOutput::WritesSaved { saved: Err(error), .. } => {
+                warning!(io.host, "the writes could not be saved: {error}");
+                return Err(self.set_data_aside(io));
             }
+            JobOutput::LossSeen(is_seen) => store.unseen_loss.looked(is_seen),
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);
                 self.catch_up.snapshot.written(io, Incoming::default());
@@ -469,7 +466,9 @@ impl Protocol {
         self.advance_room(io);
         if self.membership.is_none() {
             let (need, checkpoint) = (self.need(), self.store.checkpoint());
-            self.catch_up.advance(io, &mut self.store, &self.health, need);
+            if let Err(unsettled) = self.catch_up.advance(io, &mut self.store, &self.health, need) {
+                self.keep_unsettled(io, unsettled, self.is_copy_needed())?;
+            }
             if self.store.checkpoint() != checkpoint {
                 self.learn_of_start(io, self.store.checkpoint().epoch);
             }
@@ -587,7 +586,6 @@ impl Protocol {
     fn learn_of_start(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         if epoch > self.store.log.promised() {
             sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");
-            self.note_missed_start(epoch);
             self.promise(io, epoch);
         }
     }

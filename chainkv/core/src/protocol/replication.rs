@@ -151,10 +151,8 @@ impl Protocol {
             if self.store.is_congested() && member.has_started_by(last.index) {
                 return;
             }
-            // An entry after the START of a recovery tells absent nodes that the START committed.
-            let fork = self.store.log.lineage().fork;
-            let is_recovering = fork.index > 0 && member.start == fork.index + 1;
-            if is_recovering && member.upstream.is_none() && self.store.committed() < member.start {
+            // An entry after a START tells whoever sees the log that the START has committed.
+            if member.upstream.is_none() && !member.has_started_by(self.store.committed()) {
                 return;
             }
             let entry = if member.upstream.is_some() {

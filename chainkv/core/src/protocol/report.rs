@@ -114,6 +114,7 @@ impl Protocol {
             ("rebuild_bytes", rebuild_bytes.to_string()),
             ("rebuild_total_bytes", rebuild_total_bytes.to_string()),
             ("damage_found", flag(is_mending || store.damage.exists())),
+            ("unseen_loss", flag(store.unseen_loss.exists())),
             ("scrubbed_bytes", store.scrub.bytes_read.to_string()),
             ("keys_estimate", store.keys_estimate().to_string()),
             ("state_bytes", store.state_bytes().to_string()),

@@ -200,7 +200,7 @@ impl Protocol {
     }
 
     /// Whether a chain serves, or one whose quorum is frozen waits for this node to copy its log.
-    fn is_copy_needed(&self) -> bool {
+    pub(super) fn is_copy_needed(&self) -> bool {
         let need = self.reconfiguration.need(self.me.node, self.store.log.last());
         self.is_serving() || matches!(need, Need::Awaited(Some(_)))
     }
@@ -211,7 +211,7 @@ impl Protocol {
             Room::Making(snapshot, _) => snapshot,
             _ => self.catch_up.snapshot.position()?,
         };
-        let may_go = self.store.log.last().index > 0;
+        let may_go = self.store.log.last().index > 0 && self.store.log.may_drop_after(0);
         (self.membership.is_none() && may_go && !self.store.reaches(snapshot)).then_some(snapshot)
     }
 }

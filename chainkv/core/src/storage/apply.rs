@@ -80,7 +80,7 @@ impl Store {
         instruments: &mut dyn Instruments,
     ) -> Result<Applied<'_>, StorageError> {
         let entry = self.log.take_unapplied();
-        self.summary.applied = entry.position_after(self.summary.applied);
+        self.summary.advance(&entry);
         let weight = entry.weight();
         self.unsaved_bytes += weight;
         self.loans.logged_bytes += weight;

@@ -163,7 +163,7 @@ pub fn import(
     }
     if contents.check_history_is_recorded().is_err() {
         contents.lineage =
-            Lineage::default().child(random(), Epoch::default(), Position::default(), 0);
+            Lineage::default().child(random(), Epoch::default(), Position::default());
     }
     let write = || Ok(contents.write(&data, config, random)?);
     Ok((fill_once(&manifest, &data, config, write)?, provenance))

@@ -7,6 +7,7 @@ use super::outgoing::Loans;
 use super::scrub::Scrub;
 use super::summary::{Owner, Summary};
 use super::table::Table;
+use super::unseen_loss::UnseenLoss;
 use super::{Incoming, Log, Store, directory, outdated, superseded, version};
 use crate::engine::StorageError;
 use crate::io::warning;
@@ -114,7 +115,9 @@ impl Store {
             is_restored,
             restored_to: if is_restored { super::backup::restored_to(&*disk)? } else { None },
             is_marking: false,
-            duplicated: None,
+            saved: None,
+            is_saving: false,
+            unseen_loss: UnseenLoss::recover(&*disk)?,
             found_damage: false,
             found_incoming: Incoming::recover(&*disk, checkpoint)?,
             strays: directory::strays(&*disk, &**table.view())?,

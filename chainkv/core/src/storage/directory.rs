@@ -55,7 +55,6 @@ pub(super) fn open_engine(
 ) -> Result<Box<dyn Engine>, StorageError> {
     disk.sync()?;
     let names = disk.list()?;
-    super::duplicate::remove_unfinished(&**disk, &names)?;
     let exists = |wanted: &str| names.iter().any(|name| name == wanted);
     if exists(OUTDATED) {
         return Err(StorageError::Outdated);
@@ -202,7 +201,7 @@ pub(crate) fn mark_superseded(disk: &dyn Disk) -> Result<(), DiskError> {
     mark(disk, SUPERSEDED)
 }
 
-fn mark(disk: &dyn Disk, name: &str) -> Result<(), DiskError> {
+pub(super) fn mark(disk: &dyn Disk, name: &str) -> Result<(), DiskError> {
     // Creating it afresh would remove it first, and power loss could keep only the removal.
     if disk.open(name).is_err() {
         disk.create(name)?;
@@ -243,7 +242,7 @@ pub(super) fn set_aside(
 }
 
 /// An operator may have deleted some, so a count could name files that are still here.
-pub(super) fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
+fn next_number<'a>(names: impl Iterator<Item = &'a String>, prefix: &str) -> u64 {
     let number = |name: &String| name.strip_prefix(prefix)?.split_once('.')?.0.parse::<u32>().ok();
     names.filter_map(number).max().map_or(0, |last| u64::from(last) + 1)
 }

@@ -8,19 +8,56 @@
 
 use super::batch::{Batch, ReadBatch};
 use super::summary::Summary;
-use crate::codec;
+use crate::codec::{self, layout};
+use crate::{Chain, Entry, Epoch, Member, NODES, RequestId};
+use alloc::vec::Vec;
 
 /// The number in a summary of format 3 or 4.
 pub(super) const SUMMARY_VERSION: u32 = 3;
 /// The number in the header of a segment of format 2, 3 or 4.
 pub(super) const SEGMENT_VERSION: u32 = 2;
 
+struct OldChain {
+    epoch: Epoch,
+    members: Vec<Member>,
+}
+
+layout!(struct OldChain { epoch, members } if |chain| (1..=NODES).contains(&chain.members.len()));
+
+impl From<OldChain> for Chain {
+    fn from(OldChain { epoch, members }: OldChain) -> Chain {
+        Chain { epoch, members, by_voters: false }
+    }
+}
+
+enum OldEntry<'a> {
+    Start(OldChain),
+    Register(Member),
+    Request { request: RequestId, commands: &'a [u8] },
+}
+
+layout!(enum OldEntry<'a> {
+    0: Start(chain),
+    1: Register(gateway),
+    2: Request { request, commands },
+});
+
+impl<'a> From<OldEntry<'a>> for Entry<&'a [u8]> {
+    fn from(entry: OldEntry<'a>) -> Self {
+        match entry {
+            OldEntry::Start(chain) => Entry::Start(chain.into()),
+            OldEntry::Register(gateway) => Entry::Register(gateway),
+            OldEntry::Request { request, commands } => Entry::Request { request, commands },
+        }
+    }
+}
+
 /// Decodes what follows the owner in a checkpoint.
 pub(super) fn summary(mut bytes: &[u8]) -> Option<Summary> {
     let applied = codec::take(&mut bytes)?;
-    let chain = codec::take(&mut bytes)?;
+    let chain: Option<OldChain> = codec::take(&mut bytes)?;
     let sessions = codec::decode(bytes)?;
-    Some(Summary { applied, chain, sessions })
+    Some(Summary::without_history(applied, chain.map(Chain::from), sessions))
 }
 
 /// Decodes the body of a frame.
@@ -30,7 +67,8 @@ pub(super) fn batch(mut body: &[u8]) -> Option<ReadBatch<'_>> {
     let lineage = codec::take(&mut body)?;
     let blank = codec::take(&mut body)?;
     let after = codec::take(&mut body)?;
-    let entries = codec::take(&mut body)?;
+    let entries: Vec<OldEntry<'_>> = codec::take(&mut body)?;
+    let entries = entries.into_iter().map(Entry::from).collect();
     // Only format 4 wrote a roster, and only in some batches.
     let roster = if body.is_empty() { None } else { Some(codec::decode(body)?) };
     Some(Batch { number, promised, lineage, blank, after, entries, roster })

@@ -58,6 +58,11 @@ impl Incoming {
         self.complete.is_some()
     }
 
+    /// Its summary, once it is complete.
+    pub(crate) fn summary(&self) -> Option<&Summary> {
+        self.complete.as_ref().map(|(_, summary)| summary)
+    }
+
     /// Has a job keep what is of use for this catalog, and find what is missing.
     ///
     /// Nodes that were rebuilt from each other have tables in common. One that the node's own engine

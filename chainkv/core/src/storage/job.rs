@@ -1,8 +1,10 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, FailedRead, Merged, StorageError};
-use crate::storage::{Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed};
-use crate::{Message, Position, ReadId};
+use crate::storage::{
+    Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed, Suffix,
+};
+use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -56,8 +58,13 @@ pub(crate) enum JobOutput {
     EmptyStateMade(Result<Incoming, StorageError>),
     /// It has taken the place of this node's state.
     SnapshotAdopted(Result<Box<dyn Engine>, StorageError>),
-    /// The data has a duplicate, whose log ends here.
-    Duplicated(Result<Position, DiskError>, Box<dyn Engine>),
+    /// The writes among these entries are in a file of their own.
+    WritesSaved {
+        saved: Result<Suffix, DiskError>,
+        is_unexpected: bool,
+    },
+    /// Whether an operator has removed the mark of an unexpected loss.
+    LossSeen(bool),
 }
 
 impl JobOutput {

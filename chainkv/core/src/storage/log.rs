@@ -1,6 +1,7 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
+use super::overwrite::Suffix;
 use super::segments::{self, Follows, LogFiles, LogRange, Place, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
@@ -38,6 +39,8 @@ pub(crate) struct Log {
     pub(crate) unsound_to: u64,
     /// Whether the next batch must begin a file, because the last may be damaged.
     is_segment_closed: bool,
+    /// The entries that a peer's may replace. Only `overwrite.rs` sets this.
+    pub(super) released: Option<Suffix>,
 }
 
 /// What replaying the batches gives.
@@ -55,18 +58,9 @@ struct Contents {
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
     roster: Roster,
-    /// The last promise that skipped an era, and where the log ended then. A snapshot ends its use.
-    skip: Option<(Epoch, Position)>,
 }
 
 impl Contents {
-    fn note_skip(&mut self, promised: Epoch) {
-        let has_entries = !self.blank && self.last.index > 0;
-        if has_entries && promised.era() > self.promised.era() + 1 {
-            self.skip = Some((promised, self.last));
-        }
-    }
-
     fn position(&self, index: u64) -> Option<Position> {
         let start = self.starts.iter().rev().find(|start| start.index <= index);
         let epoch = start.unwrap_or(&self.base).epoch;
@@ -100,7 +94,6 @@ impl Contents {
 
     fn restart_after(&mut self, snapshot: Position) {
         (self.base, self.last) = (snapshot, snapshot);
-        self.skip = None;
         self.starts.clear();
         self.unapplied.clear();
     }
@@ -118,7 +111,6 @@ impl Contents {
         if batch.entries.iter().skip(saved).any(is_unknown) {
             return Err(version::unreadable("the log holds a command of a later format"));
         }
-        self.note_skip(batch.promised);
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
@@ -164,6 +156,7 @@ impl Log {
             unread: None,
             unsound_to: 0,
             is_segment_closed: false,
+            released: None,
         })
     }
 
@@ -251,6 +244,8 @@ impl Log {
         segments::remove_all(&*disk, &leftovers)?;
         if !log.contains(checkpoint) {
             sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
+            // An earlier process was installing that snapshot.
+            log.released = Some(Suffix { after: 0, last: log.last() });
             log.restart_after(checkpoint);
             // That epoch has started, and the next one that this node proposes must be higher.
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
@@ -365,19 +360,8 @@ impl Log {
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
         assert!(epoch > self.contents.promised, "a promise only rises");
-        self.contents.note_skip(epoch);
         self.contents.promised = epoch;
         self.dirty = true;
-    }
-
-    /// The last promise that skipped an era. The batches show that, so it is as durable as the promise.
-    pub(crate) fn skipped_to(&self) -> Option<Epoch> {
-        self.contents.skip.map(|(promised, _)| promised)
-    }
-
-    /// Whether the log still ends where it did then, so that a boot must find those batches.
-    pub(super) fn ends_at_skip(&self) -> bool {
-        self.contents.skip.is_some_and(|(_, last)| last == self.last())
     }
 
     pub(crate) fn set_lineage(&mut self, lineage: Lineage) {
@@ -429,9 +413,15 @@ impl Log {
         self.contents.push(entry);
     }
 
+    /// Whether each write after this index is known to be safe elsewhere, or never to have committed.
+    pub(crate) fn may_drop_after(&self, after: u64) -> bool {
+        self.released.is_some_and(|released| released.contains(Suffix { after, last: self.last() }))
+    }
+
     /// Voids the entries after `last`. The disk keeps them until their replacements are durable.
     pub(crate) fn truncate(&mut self, last: Position) {
         assert!(self.syncing.is_none() && self.contains(last));
+        assert!(self.may_drop_after(last.index), "only settled writes are overwritten");
         let dropped = self.contents.last.index - last.index;
         assert!(dropped <= self.contents.unapplied.len() as u64, "applied entries are final");
         self.contents.truncate(last);
@@ -442,6 +432,7 @@ impl Log {
     /// Voids the whole log in favour of a snapshot.
     pub(super) fn restart_after(&mut self, snapshot: Position) {
         assert!(self.syncing.is_none());
+        assert!(self.may_drop_after(0), "only settled writes are overwritten");
         self.contents.restart_after(snapshot);
         self.segments.forget_batches();
         self.durable = snapshot.index;

@@ -12,7 +12,6 @@ mod checkpoints;
 mod count;
 mod damage;
 mod directory;
-mod duplicate;
 mod format_4;
 mod free_space;
 mod import;
@@ -25,6 +24,7 @@ mod lookups;
 mod offline;
 mod outdated;
 mod outgoing;
+mod overwrite;
 mod probe;
 mod replies;
 mod saving;
@@ -37,6 +37,7 @@ mod summary;
 mod superseded;
 mod table;
 mod trial;
+mod unseen_loss;
 mod unsound_log;
 mod values;
 mod version;
@@ -56,10 +57,12 @@ pub(crate) use log::Log;
 pub(crate) use lookups::{Found, SavedSince};
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Catalog, Loan};
+pub(crate) use overwrite::{Suffix, Unsettled};
 pub(crate) use scrub::Scrubbed;
 pub use segment_format::{SegmentFormat, segment_number};
 pub(crate) use segments::ReadError;
 pub use summary::{Lane, Session, Summary};
+pub(crate) use unseen_loss::report_loss;
 pub use version::DISK_VERSION;
 
 use crate::engine::{FileId, StorageError, View};
@@ -78,6 +81,7 @@ use saving::UnsavedAge;
 use scrub::Scrub;
 use table::Table;
 use trial::Trial;
+use unseen_loss::UnseenLoss;
 
 pub(crate) struct Store {
     pub(crate) log: Log,
@@ -90,8 +94,10 @@ pub(crate) struct Store {
     is_marking: bool,
     /// Where the log ended, if the data was picked by restoring a backup.
     restored_to: Option<Position>,
-    /// Where it ended when a duplicate was made; see `duplicate.rs`.
-    duplicated: Option<Position>,
+    /// The entries whose writes this process last saved, and whether it is saving more; see `overwrite.rs`.
+    saved: Option<Suffix>,
+    is_saving: bool,
+    pub(crate) unseen_loss: UnseenLoss,
     table: Table,
     summary: Summary,
     /// The last index known to be committed. A restart forgets it back to the checkpoint.
@@ -165,12 +171,6 @@ impl Store {
     pub(crate) fn has_had_clients(&self) -> bool {
         let mut unapplied = self.log.unapplied_after(self.applied().index);
         self.summary.has_sessions() || unapplied.any(|entry| !matches!(entry, Entry::Start(_)))
-    }
-
-    /// How many entries the log has from the first START on that is not known to have committed.
-    pub(crate) fn open_entries(&self) -> u64 {
-        let uncommitted = self.log.unapplied_after(self.committed);
-        uncommitted.skip_while(|entry| !matches!(entry, Entry::Start(_))).count() as u64
     }
 
     /// Whether the data is just what was restored from a backup.

@@ -43,6 +43,7 @@ impl Store {
 
     /// Tells the next process to delete the data. This one must end now.
     pub(crate) fn mark_outdated(&self, disk: &Arc<dyn Disk>) -> Result<(), DiskError> {
+        assert!(self.log.may_drop_after(0), "only settled writes are deleted");
         directory::remove_incoming(&**disk)?;
         let kept: Kept = ((self.log.promised(), *self.log.lineage()), true);
         let mark = disk.create(OUTDATED)?;

@@ -156,10 +156,6 @@ impl Store {
     /// If it can, it spares what follows `pinned`, which a peer that is being rebuilt needs, and above
     /// all what follows `copied`, which one is about to fetch from this node.
     pub(crate) fn trim_log(&mut self, host: &mut dyn Host, [pinned, copied]: [Option<u64>; 2]) {
-        // On a full disk, the promise itself may need the room.
-        if self.log.ends_at_skip() && self.room_for_log() >= self.config.settings.segment_bytes {
-            return;
-        }
         let settings = &self.config.settings;
         let room = self.room_for_log();
         let retain = self.useful_log().min(room);

@@ -4,7 +4,9 @@ use super::directory::STATE;
 use super::{format_4, version};
 use crate::codec::layout;
 use crate::engine::StorageError;
-use crate::{BootId, Chain, Config, Member, NODES, Position, RequestId, codec};
+use crate::{
+    BootId, Chain, Config, Entry, History, Mark, Member, NODES, Position, RequestId, codec,
+};
 use alloc::format;
 use alloc::vec::Vec;
 use reprise_host::NodeId;
@@ -12,7 +14,8 @@ use reprise_host::NodeId;
 /// The format in which the layout of checkpoints last changed.
 const VERSION: u32 = 5;
 
-/// The replicated state other than keys. It is the same on every replica at the same position.
+/// The replicated state other than keys. It is the same on every replica at the same position, but for
+/// what it records of earlier formats' entries.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Summary {
     /// The last entry applied.
@@ -21,9 +24,13 @@ pub struct Summary {
     pub chain: Option<Chain>,
     /// One for each machine's gateway, so the table never needs evicting by size.
     pub sessions: [Option<Session>; NODES],
+    /// The series that the applied entries belong to.
+    pub history: History,
+    /// The last request applied.
+    pub last_write: Option<Mark>,
 }
 
-layout!(struct Summary { applied, chain, sessions });
+layout!(struct Summary { applied, chain, sessions, history, last_write });
 
 /// What is remembered of one gateway's requests.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,6 +74,30 @@ impl Owner {
 }
 
 impl Summary {
+    /// For a checkpoint of a format before 5. Nothing is known of its STARTs, so it proves only what it
+    /// holds of its last epoch, and its last entry may be a write.
+    pub fn without_history(
+        applied: Position,
+        chain: Option<Chain>,
+        sessions: [Option<Session>; NODES],
+    ) -> Summary {
+        let mut summary = Summary { applied, chain, sessions, ..Summary::default() };
+        if applied.index > 0 {
+            let last = summary.history.begin(applied);
+            summary.last_write = summary.has_sessions().then_some(last);
+        }
+        summary
+    }
+
+    /// Moves on to the next entry.
+    pub(super) fn advance(&mut self, entry: &Entry) {
+        let mark = self.history.extend(self.applied, entry);
+        if entry.request().is_some() {
+            self.last_write = Some(mark);
+        }
+        self.applied = entry.position_after(self.applied);
+    }
+
     /// The session of `gateway`, made now if it has none. Its ID is the entry's index.
     pub(super) fn register(&mut self, gateway: Member) -> u64 {
         match &mut self.sessions[gateway.node.index()] {

@@ -9,7 +9,8 @@ use std::process::ExitCode;
 /// Show each node's state
 ///
 /// The exit status is 0 if all five nodes are serving in one chain and none is stopping or slow,
-/// so that one may be taken down. Otherwise it is 1.
+/// so that one may be taken down. Otherwise it is 1. It is 1 too while a node has set writes aside
+/// that no person has seen.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -38,5 +39,5 @@ pub fn run(arguments: &Arguments) -> Result<ExitCode> {
         print!("{}", report::table(&addresses, statuses));
         findings.iter().for_each(|line| println!("\n{line}"));
     }
-    Ok(ExitCode::from(u8::from(!survey.is_steady())))
+    Ok(ExitCode::from(u8::from(!survey.is_steady() || survey.has_unseen_loss())))
 }

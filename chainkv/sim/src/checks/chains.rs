@@ -464,8 +464,10 @@ impl Chains {
 #[test]
 fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_one() {
     let members = [0, 1, 2].map(|node| Member { node: NodeId(node), boot: BootId(1) }).into();
-    let started =
-        (Chain { epoch: Epoch::default(), members }, EventTime { at: Span::ZERO, event: 0 });
+    let started = (
+        Chain { epoch: Epoch::default(), members, by_voters: true },
+        EventTime { at: Span::ZERO, event: 0 },
+    );
     let mut chains =
         Chains { started: vec![started], recovery: Recovery::Interrupted, ..Chains::default() };
     chains.has_had_request = true;

@@ -3,11 +3,12 @@
 //! `storage/outgoing.rs` are the sending sides.
 //!
 //! The node may be the last intact replica, so it drops only entries that the other log
-//! contradicts.
+//! contradicts, and no write that the other log does not settle (`unsettled.rs`).
 
 mod rate;
 mod sender;
 mod snapshot;
+mod unsettled;
 
 pub(super) use sender::Sender;
 
@@ -17,11 +18,11 @@ use crate::constants::CHUNKS_MAX;
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::links::LONG_MESSAGE_BYTES;
-use crate::storage::Store;
-use crate::{CheckEvent, Entry, Message, Position};
+use crate::storage::{Store, Unsettled};
+use crate::{CheckEvent, Entry, History, Message, Position};
 use alloc::vec::Vec;
 use rate::CopyRate;
-use reprise_host::{Instant, NodeId, Span, always, buggify, emit, sometimes};
+use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 use snapshot::SnapshotReceiver;
 
 /// Which log a non-member needs.
@@ -72,13 +73,26 @@ pub(super) struct Fetched {
     pub(super) entries: Vec<Entry>,
     pub(super) last_position: Position,
     pub(super) committed: u64,
+    pub(super) history: History,
 }
 
 impl Fetched {
     /// The first index of the log of `store` that this log would replace.
-    pub(super) fn first_cut(&self, store: &Store) -> Option<u64> {
-        first_contradiction(store, self.after, &self.entries)
-            .filter(|_| self.last_position > store.log.last())
+    fn first_cut(&self, store: &Store) -> Option<u64> {
+        if self.last_position <= store.log.last() {
+            return None;
+        }
+        let positions = self.entries.iter().scan(self.after, |last, entry| {
+            *last = entry.position_after(*last);
+            Some(*last)
+        });
+        let differs = |theirs: &Position| {
+            store.log.position(theirs.index).is_some_and(|ours| ours != *theirs)
+        };
+        let first = core::iter::once(self.after).chain(positions).find(differs);
+        // It ends in a later epoch, so it differs there even if this node has trimmed that entry.
+        let is_shorter = self.last_position.index <= store.committed();
+        first.or(is_shorter.then_some(self.last_position)).map(|theirs| theirs.index)
     }
 
     /// With the entries of `next` too, if they follow its own.
@@ -199,7 +213,7 @@ impl CatchUp {
         store: &mut Store,
         health: &Health,
         need: Need,
-    ) {
+    ) -> Result<(), Unsettled> {
         if let Some(source) = self
             .source
             .as_mut()
@@ -216,11 +230,12 @@ impl CatchUp {
         }
         self.ask(io, store, health, need);
         if let Some(source) = self.source.as_mut().filter(|source| source.sends_snapshot)
-            && self.snapshot.advance(io, store, source.node)
+            && self.snapshot.advance(io, store, source.node)?
         {
             (source.sends_snapshot, source.asked_at, self.wants_more) = (false, None, true);
             source.owes_log = true;
         }
+        Ok(())
     }
 
     fn ask(&mut self, io: &mut Io<'_>, store: &Store, health: &Health, need: Need) {
@@ -311,7 +326,7 @@ impl CatchUp {
         store: &mut Store,
         need: Need,
         from: NodeId,
-        Fetched { after, entries, last_position, committed }: Fetched,
+        Fetched { after, entries, last_position, committed, history }: Fetched,
     ) -> bool {
         if self.is_copying_snapshot() {
             return false;
@@ -334,16 +349,11 @@ impl CatchUp {
         let is_early = source.extra_bytes > 0 && may_fit_later && !is_taken;
         if is_early && source.waiting.len() < CHUNKS_MAX {
             sometimes!(io.host, "copy.chunk_waits");
-            source.waiting.push(Fetched { after, entries, last_position, committed });
+            source.waiting.push(Fetched { after, entries, last_position, committed, history });
             return false;
         }
         if !can_take_more(store, need) {
             self.wake();
-            return false;
-        }
-        if is_dead_end(store, after, &entries, committed) {
-            sometimes!(io.host, "copy.source_is_a_dead_end");
-            self.stop();
             return false;
         }
         let matched = if store.log.contains(after) {
@@ -431,27 +441,6 @@ fn can_take_more(store: &Store, need: Need) -> bool {
     store.log.is_settled() && has_room()
 }
 
-/// Whether this is part of a log whose uncommitted end contradicts what we know to be committed. It
-/// can rank above ours if it has a START that never committed, and we have yet to copy the later START
-/// that committed our entries.
-fn is_dead_end(store: &Store, after: Position, entries: &[Entry], committed: u64) -> bool {
-    first_contradiction(store, after, entries)
-        .is_some_and(|index| index <= store.committed() && index > committed)
-}
-
-/// The first index at which this part of a log has another entry than ours.
-fn first_contradiction(store: &Store, after: Position, entries: &[Entry]) -> Option<u64> {
-    let positions = entries.iter().scan(after, |last, entry| {
-        *last = entry.position_after(*last);
-        Some(*last)
-    });
-    core::iter::once(after)
-        .chain(positions)
-        .take_while(|theirs| theirs.index <= store.log.last().index)
-        .find(|&theirs| store.log.position(theirs.index).is_some_and(|ours| ours != theirs))
-        .map(|theirs| theirs.index)
-}
-
 /// Adds part of a more advanced log to ours, and gives the index at which that part ends.
 fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<Entry>) -> u64 {
     for entry in entries {
@@ -460,11 +449,6 @@ fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<E
             if after != last {
                 sometimes!(io.host, "copy.truncates_log");
                 info!(io.host, "cutting the log back from {last:?} to {after:?} for {position:?}");
-                let is_uncommitted = after.index >= store.committed();
-                always!(io.host, is_uncommitted, "committed_entries_are_final");
-                if !is_uncommitted {
-                    break;
-                }
                 emit!(io.host, CheckEvent::LogReplaced { last, kept: after });
                 store.log.truncate(after);
             }

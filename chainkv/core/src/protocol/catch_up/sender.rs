@@ -5,7 +5,7 @@ use crate::constants::CHUNKS_MAX;
 use crate::io::Io;
 use crate::job::{self, JobOutput};
 use crate::storage::Store;
-use crate::{BootId, Entry, Message, NODES, Position, Status};
+use crate::{BootId, Entry, History, Message, NODES, Position, Status};
 use alloc::vec::Vec;
 use reprise_host::{NodeId, always, buggify, sometimes};
 
@@ -98,11 +98,16 @@ impl Sender {
             return;
         };
         let committed = store.committed();
+        let history = if ours == Some(last) { History::default() } else { store.history() };
+        let part = move |after, entries| Message::Fetched {
+            after,
+            entries,
+            last_position,
+            committed,
+            history: history.clone(),
+        };
         if after == last_position {
-            return io.send(
-                from,
-                Message::Fetched { after, entries: Vec::new(), last_position, committed },
-            );
+            return io.send(from, part(after, Vec::new()));
         }
         // Whatever the files have lost is still in memory, as entries or as the state that they made.
         let is_lost = after.index < log.unsound_to;
@@ -112,7 +117,7 @@ impl Sender {
             return store.begin_checkpoint(io.host);
         } else if is_lost {
             let entries = log.durable_in_memory(after.index, store.config.settings.chunk_bytes);
-            return io.send(from, Message::Fetched { after, entries, last_position, committed });
+            return io.send(from, part(after, entries));
         }
         if !self.begin_reading(io, from) {
             return;
@@ -130,7 +135,7 @@ impl Sender {
                     let entries =
                         Vec::from_iter(rest.drain(..Entry::count_within(&rest, chunk_bytes)));
                     let next = Entry::end_of(&entries, after);
-                    messages.push(Message::Fetched { after, entries, last_position, committed });
+                    messages.push(part(after, entries));
                     after = next;
                 }
                 messages

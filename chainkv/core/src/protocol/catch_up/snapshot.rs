@@ -8,7 +8,7 @@ use crate::chain::all_nodes;
 use crate::download::Download;
 use crate::io::Io;
 use crate::protocol::timeouts::{LENDER_WAIT_MAX, SOURCE_TIMEOUT, TICK};
-use crate::storage::{Incoming, Store};
+use crate::storage::{Incoming, Store, Unsettled};
 use crate::{CheckEvent, Message, Position};
 use reprise_host::{NodeId, emit, sometimes};
 
@@ -124,22 +124,37 @@ impl SnapshotReceiver {
     }
 
     /// Takes the next step that needs no answer from the lender. Returns whether the copy is over.
-    pub(super) fn advance(&mut self, io: &mut Io<'_>, store: &mut Store, lender: NodeId) -> bool {
-        let Some(incoming) = self.incoming.take() else { return false };
+    pub(super) fn advance(
+        &mut self,
+        io: &mut Io<'_>,
+        store: &mut Store,
+        lender: NodeId,
+    ) -> Result<bool, Unsettled> {
+        let Some(incoming) = self.incoming.take() else { return Ok(false) };
         if self.position().is_some_and(|it| store.reaches(it)) {
             // Our log has grown meanwhile, and what follows the snapshot in it must not be lost.
             self.incoming = Some(incoming);
             self.discard(io);
-            return true;
+            return Ok(true);
         } else if !incoming.is_complete() && self.download.is_complete() {
             incoming.complete(io.host, &store.config);
         } else if !store.can_install() {
             self.incoming = Some(incoming);
-        } else if incoming.is_complete() {
+        } else if let Some(summary) = incoming.summary() {
+            // The log may have grown since the catalog came.
+            if let Err(unsettled) = store.release_for(summary) {
+                self.incoming = Some(incoming);
+                return Err(unsettled);
+            }
             *self = SnapshotReceiver::default();
             store.install(io.host, incoming);
-            return true;
+            return Ok(true);
         } else if let Some(catalog) = self.download.take_catalog() {
+            if let Err(unsettled) = store.release_for(&catalog.summary) {
+                self.download.end();
+                self.incoming = Some(incoming);
+                return Err(unsettled);
+            }
             let is_other = self.source.is_some_and(|(earlier, _)| earlier != lender);
             sometimes!(io.host, is_other, "snapshot.lender_changed");
             self.source = Some((lender, catalog.summary.applied));
@@ -148,6 +163,6 @@ impl SnapshotReceiver {
         } else {
             self.incoming = Some(incoming);
         }
-        false
+        Ok(false)
     }
 }

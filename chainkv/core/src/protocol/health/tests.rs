@@ -56,7 +56,7 @@ type Script = fn(u64) -> State;
 /// Node 0's verdict each time that it changes, with the milliseconds since the incident began.
 fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
     let members = all_nodes().map(|node| Member { node, boot: BootId::default() }).collect();
-    let chain = Chain { epoch: Epoch::default(), members };
+    let chain = Chain { epoch: Epoch::default(), members, by_voters: true };
     let mut nodes: Vec<_> = all_nodes().map(|me| Health::new(me, Settings::default())).collect();
     nodes.iter_mut().for_each(|node| node.joined(chain.clone(), Instant(Span::ZERO)));
     let (mut seen, mut sent, mut committed) = (Vec::new(), Vec::new(), 0);

@@ -60,6 +60,14 @@ impl Reconfiguration {
         }
     }
 
+    /// The end of the log that such a chain change has picked.
+    pub(super) fn picked_log(&self) -> Option<Position> {
+        match self.pending_reply {
+            Some(PendingReply::Join { log, .. }) => Some(log),
+            _ => self.proposal.as_ref().and_then(Proposal::best_log),
+        }
+    }
+
     /// Whether others have been asked to seal for this node's proposal.
     pub(super) fn is_public(&self) -> bool {
         self.proposal.as_ref().is_some_and(Proposal::is_public)

@@ -6,7 +6,7 @@
 //! log holds everything that was committed.
 
 use super::Reason;
-use super::quorum::{can_be_forced, is_quorum};
+use super::quorum::{can_be_forced, has_three_voters, is_quorum};
 use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -53,6 +53,11 @@ impl Proposal {
     /// Others are sealed only once the proposer's own disk has shown that it works.
     pub(super) fn is_public(&self) -> bool {
         !self.reports.is_empty()
+    }
+
+    /// The end of the quorum's best log, while the proposer is copying that.
+    pub(super) fn best_log(&self) -> Option<Position> {
+        if let Phase::Fetching { best, .. } = self.phase { Some(best) } else { None }
     }
 
     /// The node whose log the proposer needs.
@@ -300,7 +305,9 @@ impl Protocol {
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
-        let chain = Chain { epoch: proposal.epoch, members };
+        let reports = proposal.reports.iter().map(|(node, status)| (*node, status));
+        let by_voters = !proposal.forks && has_three_voters(reports, &self.processes);
+        let chain = Chain { epoch: proposal.epoch, members, by_voters };
 
         let lease_may_stand = proposal.lease_may_stand(self.store.last_chain(), &self.health.peers);
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
@@ -357,8 +364,7 @@ impl Protocol {
         let (chain, fork) = (chain.clone(), forks.then_some(*log));
         (self.reconfiguration.proposal, self.reconfiguration.force) = (None, None);
         if let Some(fork) = fork {
-            let open = self.store.open_entries();
-            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork, open);
+            let lineage = self.lineage().child(io.host.random(), chain.epoch, fork);
             // This comes first, since peers may hear of the lineage just before a crash.
             emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
             self.enter_lineage(io, lineage);

@@ -12,13 +12,20 @@ pub(super) fn is_quorum<'a>(
     processes: &Processes,
 ) -> bool {
     let mut nodes: Vec<_> = nodes.collect();
-    let voters = nodes.iter().filter(|&&node| has_vote(node, processes)).count();
+    let has_voters = has_three_voters(nodes.iter().copied(), processes);
     let absent = stand_ins(&nodes, processes);
     nodes.retain(|&(node, _)| !absent.contains(node));
     let present = nodes.iter().filter(|(_, node)| !node.lacks_recovery).count();
     let used = counted_among_five(&nodes, processes).iter().count();
     // With three blank or restored disks, a whole newer chain could have lived on them.
-    voters >= MAJORITY || (present == NODES && used >= MAJORITY)
+    has_voters || (present == NODES && used >= MAJORITY)
+}
+
+pub(super) fn has_three_voters<'a>(
+    nodes: impl Iterator<Item = (NodeId, &'a Status)>,
+    processes: &Processes,
+) -> bool {
+    nodes.filter(|&node| has_vote(node, processes)).count() >= MAJORITY
 }
 
 /// Places do not matter here. A recovery may have named another, but that made no voter in this lineage.

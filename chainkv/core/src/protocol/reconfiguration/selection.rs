@@ -138,7 +138,7 @@ mod tests {
             (node, Status { hears: heard.collect(), ..Status::default() })
         });
         let members = reports[1..].iter().map(member).collect();
-        let last = Chain { epoch: Default::default(), members };
+        let last = Chain { epoch: Default::default(), members, by_voters: true };
         assert_eq!(largest_linked(&reports.each_ref(), Some(&last)), last.nodes().collect());
     }
 }
