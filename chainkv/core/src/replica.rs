@@ -81,7 +81,6 @@ impl Replica {
             }
         }
         if let StorageError::Superseded(_) = error {
-            emit!(host, CheckEvent::Superseded);
             match storage::mark_superseded(&*host.disk()) {
                 Ok(()) => {
                     warning!(host, "restart this node; it will set its data aside and rejoin")

@@ -286,6 +286,8 @@ impl Protocol {
     /// The process must end next, as superseded.
     pub(super) fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
         sometimes!(io.host, "lineage.data_given_up");
+        // This comes first, since the mark counts even if the process dies while it is being written.
+        emit!(io.host, CheckEvent::Superseded);
         if let Err(error) = self.store.mark_successor(&*io.host.disk(), successor) {
             warning!(io.host, "the lineage to go on in could not be saved: {error}");
         }
