@@ -125,8 +125,7 @@ impl Protocol {
             }
             // Its copy may be all that is left, and any number of disks may have been rolled back.
             let has_prevailed = theirs.has_majority && !self.lineage().descends_from(other);
-            let is_needed = has_prevailed || theirs.is_recovering;
-            !self.has_data() || (is_needed && !self.may_be_leaving(other))
+            !self.has_data() || has_prevailed
         } else if self.is_superseded_by(other, now) {
             true
         } else if self.is_rolled_back_from(other, now) {
@@ -171,16 +170,6 @@ impl Protocol {
         other.is_child_of(own)
             && log.last() == other.fork
             && (log.promised() == other.epoch || was_sealed_again())
-    }
-
-    /// Whether this blank node may be a member of a chain that is taking over from `other`, and has
-    /// yet to serve. It must not yield to those that have not heard of that chain's START.
-    fn may_be_leaving(&self, other: &Lineage) -> bool {
-        let (log, own) = (&self.store.log, self.lineage());
-        let last = log.last();
-        let previous = last.index.checked_sub(1).and_then(|index| log.position(index));
-        let ends_with_start = previous.is_some_and(|previous| previous.epoch != last.epoch);
-        own.descends_from(other) && (last == own.fork || ends_with_start)
     }
 
     /// Whether `other` descends from this node's lineage, and three disks hold its first START and

@@ -171,7 +171,9 @@ impl Protocol {
         } else if self.knows_sound_chain(now) {
             return Err(ForceError::Serving);
         }
-        if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
+        let is_rival =
+            |peer: &Status| peer.lineage.id != self.lineage().id && (!peer.blank || peer.has_data);
+        if self.heard_of_any_lineage(now).any(|(_, it)| boots.contains(&it.boot) && is_rival(it)) {
             return Err(ForceError::Lineages);
         }
         // This only spares the operator a wait. The sealed reports decide.
