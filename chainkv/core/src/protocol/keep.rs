@@ -115,6 +115,14 @@ impl Protocol {
         self.enter_lineage(io, lineage);
     }
 
+    /// A disk that gave its data up for an order keeps five from going on without one. That ends once a chain
+    /// serves, so that a power cut during its long copy needs no operator.
+    pub(super) fn tick_keep(&mut self, io: &mut Io<'_>) {
+        if self.store.is_restored && self.store.log.is_blank() && self.is_serving() {
+            self.store.forget_restore(io.host);
+        }
+    }
+
     /// The lineage of the order that stands, if one does.
     pub(super) fn kept(&self, now: Instant) -> Option<LineageId> {
         self.keep.filter(|order| now < order.until).map(|order| order.lineage)

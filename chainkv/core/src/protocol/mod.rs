@@ -239,6 +239,7 @@ impl Protocol {
             self.store.save_old_changes(io.host);
         }
         self.tick_room(io);
+        self.tick_keep(io);
         self.seat.tick(io.host);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);

@@ -85,7 +85,9 @@ impl Waits {
             Wait::ReplacedProcess | Wait::BlankDisks if self.has_three_voters(chains) => false,
             Wait::ReplacedProcess => self.lacks_machine(chains) || self.has_served_elsewhere(),
             _ if disks.len() < NODES => false,
-            Wait::BlankDisks => lacks_disks,
+            Wait::BlankDisks => {
+                lacks_disks || (is_marked && disks.iter().any(|it| it.blank && it.restored))
+            }
             Wait::Split => {
                 // If they wait for an order anyway, it makes no difference what blank disks have copied.
                 let mut used = disks.iter().filter(|it| !it.blank).map(|it| it.lineage.id);

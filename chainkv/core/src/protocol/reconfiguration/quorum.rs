@@ -65,11 +65,13 @@ pub(in crate::protocol) fn has_three_voters<'a>(
     nodes.filter(has_vote).count() >= MAJORITY
 }
 
-/// The blank or restored disks, if they are enough for a chain.
+/// The blank or restored disks, if they are enough for a chain. One that an order has made blank is enough
+/// by itself, since it may have been the intact replica.
 pub(in crate::protocol) fn too_many_blank(nodes: &[(NodeId, &Status)]) -> Option<NodeSet> {
     let blank = nodes.iter().filter(|(_, status)| !is_used(status) || status.restored);
     let blank: NodeSet = blank.map(|&(node, _)| node).collect();
-    (blank.iter().count() >= MAJORITY).then_some(blank)
+    let has_given_up = nodes.iter().any(|(_, status)| status.blank && status.restored);
+    (has_given_up || blank.iter().count() >= MAJORITY).then_some(blank)
 }
 
 fn other_than(nodes: NodeSet) -> NodeSet {
