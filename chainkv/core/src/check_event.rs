@@ -74,7 +74,7 @@ pub enum CheckEvent {
     /// It no longer needs that snapshot.
     SnapshotDiscarded,
     /// It is giving up a log that ends at `last`, for a part of that or a snapshot, which ends at `kept`.
-    LogReplaced { last: Position, kept: Position },
+    LogReplaced { lineage: LineageId, last: Position, kept: Position },
     /// It replaced its state with a peer's snapshot.
     SnapshotInstalled,
     /// It copied entries until it had all of a peer's log.

@@ -29,7 +29,10 @@ impl Store {
         assert!(incoming.source.is_some_and(|(_, position)| !self.reaches(position)));
         let last = self.log.last();
         let outdated = self.replace_in_memory(host, incoming);
-        emit!(host, CheckEvent::LogReplaced { last, kept: self.checkpoint });
+        emit!(
+            host,
+            CheckEvent::LogReplaced { lineage: self.log.lineage().id, last, kept: self.checkpoint }
+        );
         self.adopt(host, outdated, Vec::new());
     }
 

@@ -248,11 +248,12 @@ impl Durability {
         self.audit_all(context, Occasion::NewChain)
     }
 
-    /// The node is giving up a log that ends at `last`, for one that ends at `kept`.
+    /// The node, which is in `lineage`, is giving up a log that ends at `last` for one that ends at `kept`.
     pub fn log_replaced(
         &self,
         context: &Context<'_>,
         node: NodeId,
+        lineage: LineageId,
         last: Position,
         kept: Position,
     ) -> Result<(), Violation> {
@@ -260,13 +261,16 @@ impl Durability {
         let holds = |end, op| context.position(op).is_some_and(|it| lineages.leads_to(it, end));
         let is_elsewhere = context.chains.intact().any(|intact| intact != node);
         let owed = if is_elsewhere { &[][..] } else { &self.acknowledged };
-        let mut writes = owed.iter().flatten().chain(self.given_up.iter().map(|it| &it.1));
-        let Some(&(_, op)) = writes.find(|&&(_, op)| holds(last, op) && !holds(kept, op)) else {
-            return Ok(());
+        // A recovery may commit what this node's own history never did. Nothing tells the node of that.
+        let is_of_own_history = |op| {
+            let origin = context.record.details(op).lineage;
+            origin == lineage || lineages.kept_of(lineage, origin).is_some()
         };
-        if context.world.durable_files(node).iter().any(|name| name.starts_with("superseded.")) {
-            return Ok(());
-        }
+        let writes = owed.iter().flatten().chain(self.given_up.iter().map(|it| &it.1));
+        let mut dropped = writes
+            .map(|&(_, op)| op)
+            .filter(|&op| holds(last, op) && !holds(kept, op) && is_of_own_history(op));
+        let Some(op) = dropped.find(|&op| !is_saved(context, node, op)) else { return Ok(()) };
         let command = context.record.history.input(op);
         let summary = format!(
             "{command} was acknowledged, and no intact replica has it, but {node} drops it and sets nothing aside"
@@ -394,6 +398,21 @@ impl Durability {
         broken.events.extend(matches!(occasion, Occasion::NewChain).then_some(created.event));
         broken
     }
+}
+
+/// Whether a synced file of saved writes has this one's entry.
+fn is_saved(context: &Context<'_>, node: NodeId, op: OpId) -> bool {
+    let Some(position) = context.position(op) else { return false };
+    let heading = format!("# entry {},", position.index);
+    let disk = context.world.durable_copy(node);
+    let has_entry = |name: &String| {
+        let file = disk.open(name).expect("it was listed");
+        let mut bytes = vec![0; file.size().expect("a copy does not fail") as usize];
+        file.read(0, &mut bytes).expect("a copy does not fail");
+        bytes.split(|&byte| byte == b'\n').any(|line| line.starts_with(heading.as_bytes()))
+    };
+    let names = context.world.durable_files(node);
+    names.iter().filter(|name| name.starts_with("superseded.writes-")).any(has_entry)
 }
 
 /// A file whose bytes are synced is lost all the same if its name is not.

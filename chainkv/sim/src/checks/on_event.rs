@@ -77,8 +77,8 @@ impl Checks {
                 }
                 self.log_size.checkpointed(view!(self, world, record), node, index)
             }
-            CheckEvent::LogReplaced { last, kept } => {
-                self.durability.log_replaced(context, node, last, kept)
+            CheckEvent::LogReplaced { lineage, last, kept } => {
+                self.durability.log_replaced(context, node, lineage, last, kept)
             }
             CheckEvent::LogTrimmed { free_bytes } => {
                 self.log_size.trimmed(node);

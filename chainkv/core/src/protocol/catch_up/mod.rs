@@ -449,7 +449,10 @@ fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<E
             if after != last {
                 sometimes!(io.host, "copy.truncates_log");
                 info!(io.host, "cutting the log back from {last:?} to {after:?} for {position:?}");
-                emit!(io.host, CheckEvent::LogReplaced { last, kept: after });
+                emit!(
+                    io.host,
+                    CheckEvent::LogReplaced { lineage: io.outbox.lineage, last, kept: after }
+                );
                 store.log.truncate(after);
             }
             store.log.append(entry);
