@@ -145,7 +145,8 @@ fn as_text(first_index: u64, entries: &[Entry]) -> String {
 
 fn write(disk: &dyn Disk, name: &str, text: &str) -> Result<(), DiskError> {
     let file = disk.create(name)?;
-    file.write(0, text.as_bytes())?;
-    file.sync()?;
+    let written = file.write(0, text.as_bytes()).and_then(|()| file.sync());
+    // A part of the text could be taken for all of it.
+    written.inspect_err(|_| _ = disk.remove(name))?;
     disk.sync()
 }

@@ -4,7 +4,6 @@
 use crate::lab::{ALL, Lab};
 use crate::waits::read_superseded;
 use reprise::test::{Action, Pick, Span};
-use std::collections::BTreeSet;
 
 fn index(lab: &Lab, machine: usize, name: &str) -> u64 {
     lab.field(machine, name).parse().expect("the node is running")
@@ -88,48 +87,23 @@ fn after_a_recovery_from_a_dead_end_the_copier_gives_its_data_up() {
     assert!(lab.disk(copier).files().into_iter().any(|(name, _)| name.starts_with("superseded.")));
 }
 
-/// As [`stranded`], but a write follows the dead end's START. Only a gateway with an old route sends
-/// one there, so this gives nothing unless the first head happens to be the proposer.
-fn stranded_behind(seed: u64) -> Option<(Lab, [usize; 3], usize, usize)> {
-    let mut lab = Lab::founded(seed);
-    let [proposer, copier, mut chain @ ..] = lab.order_of_chain();
-    lab.set(copier, "key", "old");
-    for members in [&chain[..], &[&chain[..], &[proposer]].concat()] {
-        lab.split(&[members]);
-        lab.await_chain(members);
-    }
-    chain.sort_by_key(|&it| lab.field(it, "role") != "head");
-    let shared = index(&lab, proposer, "last_index");
-
-    let quorum = [proposer, chain[1], chain[2]];
-    lab.split(&[&chain[..1], &quorum, &[proposer, copier]]);
-    lab.lose(|from, to, kind| {
-        kind == "append" || ([from, to].contains(&copier) && kind != "submit")
-    });
-    lab.send(chain[0], &format!("SET key {}", value()));
-    lab.until(|lab| quorum.iter().any(|&it| index(lab, it, "last_index") > shared));
-    (index(&lab, proposer, "last_index") > shared).then_some(())?;
-    lab.split(&[&chain, &[proposer, copier]]);
-    lab.send(copier, "SET other value");
-    lab.until(|lab| index(lab, proposer, "last_index") > shared + 1);
-
-    lab.split(&[&chain]);
-    lab.lose(|_, _, _| false);
-    lab.await_chain(&chain);
-    lab.split(&[&[&chain[..], &[copier]].concat()]);
-    lab.until(|lab| index(lab, copier, "committed_index") > shared);
-    lab.split(&[&chain, &[proposer, copier]]);
-    lab.wait(Span::secs(3));
-    Some((lab, chain, proposer, copier))
-}
-
+/// An entry after a START is taken as proof that the START has committed. Only a gateway with an old route
+/// sends a write to a head that early, so the head must be the proposer.
 #[test]
-fn the_copier_also_gives_its_data_up_if_the_dead_end_is_the_longer_log() {
-    let (mut lab, chain, proposer, copier) = (0..32).find_map(stranded_behind).unwrap();
-    let all = recover_from(&mut lab, chain, proposer, copier);
-    lab.await_chain(&all);
-    assert_eq!(lab.get(copier, "key"), "old");
-    assert_eq!(read_superseded(&lab, copier), value());
+fn a_head_logs_no_write_until_its_start_has_committed() {
+    let mut lab = Lab::founded(0);
+    let [head, .., tail] = lab.order_of_chain();
+    lab.set(head, "key", "old");
+    let before = index(&lab, head, "last_index");
+    lab.lose(|from, _, kind| kind == "ack" || (kind == "seal" && from != head));
+    lab.kill(&[tail]);
+    lab.until(|lab| index(lab, head, "last_index") > before);
+    let write = lab.send(head, "SET key new");
+    lab.wait(Span::millis(300));
+    assert_eq!(index(&lab, head, "last_index"), before + 1);
+    lab.lose(|_, _, _| false);
+    lab.until(|lab| lab.reply(write).is_some());
+    assert_eq!(lab.get(head, "key"), "new");
 }
 
 #[test]
@@ -203,7 +177,7 @@ fn the_only_copy_of_a_write_returns(fillers: usize) {
     (0..fillers).for_each(|_| lab.set(proposer, "filler", &value()));
     lab.start(&[second]);
     lab.await_chain(&all);
-    assert_eq!((lab.get(second, "key"), lab.exits()), ("old".into(), vec![second]));
+    assert_eq!((lab.get(second, "key"), lab.exits()), ("old".into(), vec![]));
     assert_eq!(read_superseded(&lab, second), "committed");
 }
 
@@ -229,10 +203,7 @@ fn before_a_recovery() -> (Lab, [usize; 3]) {
 }
 
 fn sets_aside(lab: &Lab, machine: usize) -> usize {
-    let names = lab.disk(machine).files().into_keys();
-    let number =
-        |name: String| Some(name.strip_prefix("superseded.")?.split_once('.')?.0.to_owned());
-    BTreeSet::from_iter(names.filter_map(number)).len()
+    lab.disk(machine).files().keys().filter(|name| name.starts_with("superseded.")).count()
 }
 
 #[test]
@@ -259,7 +230,7 @@ fn a_node_that_takes_part_in_the_recovery_sets_its_write_aside_and_runs_on() {
 }
 
 #[test]
-fn a_power_loss_at_any_step_of_that_leaves_one_whole_duplicate() {
+fn a_power_loss_at_any_step_of_that_leaves_one_whole_file() {
     for step in 0..12 {
         let (mut lab, named @ [second, proposer, _]) = before_a_recovery();
         lab.send(proposer, &lab.order(&named));
@@ -277,17 +248,18 @@ fn a_power_loss_at_any_step_of_that_leaves_one_whole_duplicate() {
 }
 
 #[test]
-fn with_no_room_for_a_duplicate_it_renames_its_files() {
+fn with_no_room_for_that_file_it_renames_its_files() {
     let (mut lab, named @ [second, proposer, _]) = before_a_recovery();
     lab.lose(move |_, to, kind| to == second && kind == "fetched");
     lab.send(proposer, &lab.order(&named));
     lab.wait(Span::millis(100));
-    lab.leave_room(second, 50);
+    lab.leave_room(second, 2);
     lab.lose(|_, _, _| false);
     lab.until(|lab| lab.exits() == [second]);
     lab.lift_room_limit(second);
     lab.recover(&named);
-    assert_eq!((sets_aside(&lab, second), &*read_superseded(&lab, second)), (1, "committed"));
+    assert!(lab.disk(second).files().contains_key("superseded.0.state"));
+    assert_eq!(read_superseded(&lab, second), "committed");
 }
 
 /// The recovered chain has lost a disk and its power, so the returning disk must not become blank.

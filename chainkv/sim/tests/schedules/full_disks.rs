@@ -48,13 +48,12 @@ fn a_node_deletes_its_outdated_data_to_make_room() {
     assert_eq!((lab.exits(), &*lab.field(4, "damage_found")), (vec![], "0"));
 }
 
-/// Nothing tells this disk from an intact one that five went on without, so it keeps its data.
-#[test]
-#[should_panic(expected = "its old data leaves no room")]
-fn known_issue_a_disk_from_before_a_power_cut_makes_room_and_rejoins() {
+/// The same, but node 4 was rolled back to an image, which lacks the last `missed` writes before a power cut.
+fn with_a_disk_from_before_a_power_cut(missed: usize) -> Lab {
     let mut lab = Lab::founded(1);
     write(&mut lab, KEYS, "a");
     let image = lab.disk(4);
+    write(&mut lab, missed, "c");
     lab.kill(&ALL);
     lab.start(&ALL);
     lab.await_chain(&ALL);
@@ -62,7 +61,24 @@ fn known_issue_a_disk_from_before_a_power_cut_makes_room_and_rejoins() {
     lab.put_disk(4, &image);
     lab.await_chain(&[0, 1, 2, 3]);
     lab.leave_room(4, 25);
-    lab.start(&[4]);
+    lab
+}
+
+#[test]
+fn a_disk_from_before_a_power_cut_makes_room_and_rejoins() {
+    for missed in [0, 20] {
+        let mut lab = with_a_disk_from_before_a_power_cut(missed);
+        lab.start(&[4]);
+        assert_nothing_is_lost(&mut lab);
+        assert!(lab.exits().is_empty());
+    }
+}
+
+#[test]
+fn it_does_so_though_all_peers_have_restarted_since_they_trimmed_its_last_entry() {
+    let mut lab = with_a_disk_from_before_a_power_cut(0);
+    lab.kill(&ALL);
+    lab.start(&ALL);
     lab.wait(Span::secs(30));
     assert!(!lab.field(4, "wait").starts_with("full_disk"), "its old data leaves no room");
     assert_nothing_is_lost(&mut lab);

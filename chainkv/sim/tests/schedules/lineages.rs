@@ -1,6 +1,7 @@
 //! Forced recovery, and the disks that it left behind.
 
 use crate::lab::{ALL, Lab};
+use crate::waits::unite;
 use chainkv_fuzz::Memory;
 use reprise::{Disk, Span};
 use std::sync::Arc;
@@ -206,11 +207,9 @@ fn a_restored_node_keeps_its_backup_when_a_descendant_of_it_boots() {
         lab.wait(LONG);
         lab.start(&[2]);
         assert!(lab.force(&[2, 0, 1, 3, 4]).contains("different lineages"));
-        // Blank disks that have copied the wrong history restart, so it takes a second order.
-        assert_eq!(lab.force(&[2, 0, 1, 3]), "+OK");
-        lab.wait(if boots_first { LONG } else { Span::ZERO });
-        lab.force(&[2, 0, 1, 3]);
-        lab.await_chain(&[0, 1, 2, 3]);
+        // Blank disks that have copied the wrong history keep it until they are told.
+        unite(&mut lab, 2, &[2, 0, 1, 3]);
+        lab.recover(&[2, 0, 1, 3]);
         assert_eq!(lab.get(0, "key"), "backup");
         assert!(!lab.exits().contains(&2) && !lab.exits().contains(&4));
     }
@@ -426,6 +425,8 @@ fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
         lab.until(|lab| lab.field(machine, "rebuild_bytes").parse::<u64>().unwrap() > 1_000);
         old_disks.push(lab.disk(machine));
         lab.await_chain(&ALL);
+        // Until they hear that it has joined, its peers keep a log from which the next node could copy.
+        lab.wait(Span::secs(1));
     }
     recover_from_one_disk(&mut lab);
     lab.set(0, "key", "late");
@@ -573,8 +574,8 @@ fn an_order_mends_a_recovered_chain_that_loses_a_disk_before_the_absent_nodes_he
         lab.assert_waits_for_an_order();
         let all = [named[1], named[2], named[0], absent[0], absent[1]];
         if copies_the_old_history {
-            // That node restarts to set its copy aside, so it takes a second order.
-            assert_eq!(lab.force(&all), "+OK");
+            assert!(lab.force(&all).contains("different lineages"));
+            unite(&mut lab, named[1], &all);
         }
         lab.recover(&all);
         assert_eq!(ALL.map(|it| lab.get(it, "key")), ["late"; 5]);

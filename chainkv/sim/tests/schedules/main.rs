@@ -20,6 +20,7 @@ mod member_ahead;
 mod narrow_links;
 mod nemesis;
 mod network;
+mod overwrites;
 mod random;
 mod replacements;
 mod scans;

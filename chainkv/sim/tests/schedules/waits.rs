@@ -16,19 +16,19 @@ pub fn assert_waits(lab: &mut Lab, machines: &[usize], expected: &str) {
 
 /// Does as `chainkv recover --keep` does.
 fn keep(lab: &mut Lab, kept: usize) {
-    unite(lab, kept);
+    unite(lab, kept, &ALL);
     lab.ask(kept, &lab.order(&ALL));
     lab.await_chain(&ALL);
     assert_waits(lab, &ALL, "none");
 }
 
 /// Gives the first of that command's two orders.
-fn unite(lab: &mut Lab, kept: usize) {
+pub fn unite(lab: &mut Lab, kept: usize, machines: &[usize]) {
     let lineage = lab.field(kept, "lineage");
     for round in 0.. {
         assert!(round < 100, "the nodes stay split");
-        let is_united = ALL.iter().all(|&it| lab.field(it, "lineage") == lineage);
-        for machine in ALL {
+        let is_united = machines.iter().all(|&it| lab.field(it, "lineage") == lineage);
+        for &machine in machines {
             lab.send(machine, &format!("CHAINKV KEEP {lineage} {}", lab.field(machine, "boot_id")));
         }
         lab.wait(Span::millis(200));
@@ -38,9 +38,17 @@ fn unite(lab: &mut Lab, kept: usize) {
     }
 }
 
-/// What a scratch cluster reads from the files that a machine has set aside, by the documented steps.
+/// The value of `key` among what a machine has set aside, by the documented steps: the last that a file of
+/// saved writes gives it, or else what a scratch cluster reads from the renamed files.
 pub fn read_superseded(lab: &Lab, machine: usize) -> String {
-    let files = lab.disk(machine).files().into_iter();
+    let files = lab.disk(machine).files();
+    let saved = files.iter().filter(|(name, _)| name.starts_with("superseded.writes-"));
+    let lines = saved.flat_map(|(_, text)| str::from_utf8(text).unwrap().lines());
+    let mut values = lines.filter_map(|line| line.strip_prefix(r#"SET "key" "#));
+    if let Some(value) = values.next_back() {
+        return value.trim_matches('"').into();
+    }
+    let files = files.into_iter();
     let files =
         files.filter_map(|(name, bytes)| Some((name.strip_prefix("superseded.0.")?.into(), bytes)));
     let mut scratch = Lab::new(99);
@@ -155,7 +163,7 @@ fn a_choice_outlasts_a_command_that_is_killed_between_its_two_orders() {
         (3..5).for_each(|it| lab.put_disk(it, &recovered[it]));
         lab.start(&ALL);
         assert_waits(&mut lab, &ALL, "split");
-        unite(&mut lab, 0);
+        unite(&mut lab, 0, &ALL);
         lab.start(restarted);
         lab.wait(Span::secs(30));
         if lab.field(0, "wait") == "blank_disks" {
@@ -180,7 +188,7 @@ fn a_chain_that_goes_on_after_a_choice_needs_no_order_after_an_outage() {
     let mut lab = Lab::founded(1);
     lab.split(&[&[0], &[1], &[2], &[3], &[4]]);
     lab.wait(Span::secs(5));
-    unite(&mut lab, 0);
+    unite(&mut lab, 0, &ALL);
     lab.split(&[&ALL]);
     assert_waits(&mut lab, &ALL, "none");
     lab.start(&ALL);
@@ -256,8 +264,7 @@ fn a_replaced_process_that_is_needed_is_named_and_an_order_ends_the_wait() {
 
 /// A lineage names eight ancestors.
 #[test]
-#[should_panic(expected = "says split")]
-fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
+fn a_disk_that_missed_ten_recoveries_rejoins() {
     let mut lab = Lab::founded(1);
     lab.set(0, "key", "early");
     lab.kill(&[4]);
@@ -269,7 +276,7 @@ fn known_issue_a_disk_that_missed_ten_recoveries_rejoins() {
     lab.start(&[4]);
     assert_waits(&mut lab, &ALL, "none");
     lab.await_chain(&ALL);
-    assert_eq!([lab.get(4, "key"), read_superseded(&lab, 4)], ["late", "early"]);
+    assert_eq!((lab.get(4, "key"), lab.exits()), ("late".into(), vec![]));
 }
 
 #[test]
