@@ -23,6 +23,7 @@ mod network;
 mod overwrites;
 mod random;
 mod replacements;
+mod returning_originals;
 mod scans;
 mod short_of_cpu;
 mod slow_links;
