@@ -385,6 +385,7 @@ mod tests {
                     ignored: None,
                     also_ignored: Vec::new(),
                     checks: None,
+                    departures: Vec::new(),
                     cut_short: false,
                     faults: Vec::new(),
                 },

@@ -7,6 +7,7 @@
 
 mod catalog;
 mod choices;
+mod departure;
 mod failure;
 mod fault;
 mod fault_kind;
@@ -25,6 +26,7 @@ mod workload;
 
 pub use catalog::{Catalog, DeclaredBug, FaultChoice, Setting, SiteInfo};
 pub use choices::{Bias, Choices, Turn};
+pub use departure::Departure;
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};

@@ -1,6 +1,6 @@
 //! How a run ended.
 
-use crate::{FailureKind, IgnoredSymptom, NodeId, Span};
+use crate::{Departure, FailureKind, IgnoredSymptom, NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -30,6 +30,9 @@ pub struct Outcome {
     /// earlier version does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub checks: Option<BTreeSet<String>>,
+    /// The ways in which it differed from a real machine, each once, the earliest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub departures: Vec<Departure>,
     /// Counts of the work done, by the simulator's and the system's names for them.
     pub stats: BTreeMap<String, u64>,
     /// The hits of each probe, in the order of [`Catalog::probes`](crate::Catalog::probes).

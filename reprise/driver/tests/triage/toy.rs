@@ -290,6 +290,7 @@ impl Toy {
             ignored: None,
             also_ignored: Vec::new(),
             checks: None,
+            departures: Vec::new(),
             cut_short: false,
             turns: Vec::new(),
             probe_last_hit: PROBES.map(|name| hits(name).max()).into(),

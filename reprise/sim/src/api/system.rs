@@ -147,6 +147,12 @@ pub trait System: Sized {
     /// Adds counts of the work done. Called after a violation too.
     fn stats(&self, _stats: &mut BTreeMap<String, u64>) {}
 
+    /// The ways in which the system's own emulation has differed from a real machine.
+    #[doc(hidden)]
+    fn departures(&self) -> Vec<reprise_plan::Departure> {
+        Vec::new()
+    }
+
     /// The probes that were reached, but that no host could count before the run ended.
     #[doc(hidden)]
     fn uncounted_probes(&self) -> Vec<&'static str> {

@@ -147,6 +147,7 @@ fn run_valid<S: System>(
     let ended = simulate(world, &delayed_plan, checks, &mut processes, foresight, horizon);
     Ok(ended.map(|(mut outcome, struck)| {
         system.stats(&mut outcome.stats);
+        outcome.departures.extend(system.departures());
         for name in system.uncounted_probes() {
             let probe = crate::catalog::site_number(&catalog.probes, name);
             outcome.probe_hits[probe] = outcome.probe_hits[probe].saturating_add(1);
@@ -484,6 +485,7 @@ impl Simulation<'_, '_> {
             probes.clone().map(|probe| (probe.hits > 0).then(|| world.plan_time(probe.last_hit)));
         Outcome {
             checks: Some(world.checks_made.names()),
+            departures: Vec::new(),
             trace_hash: TraceHash(world.recorder.digest.0),
             events: world.recorder.events,
             simulated,
