@@ -35,7 +35,7 @@ pub use machine::{
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use scheduling::{AccessStall, Interest, Scheduling, split_site};
-pub use site::{Site, SiteKind, sites};
+pub use site::{BUGGIFY_MARK, Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 
 /// What the macros expand to. Not part of the interface.

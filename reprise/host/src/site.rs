@@ -90,11 +90,27 @@ macro_rules! sometimes {
 /// `buggify!("name")`.
 #[macro_export]
 macro_rules! buggify {
-    ($name:literal) => {
-        ($crate::simulating!() && $crate::reach_without_host!(Buggify, $name))
-    };
-    ($host:expr, $name:literal) => {
-        ($crate::simulating!() && $host.buggify($crate::site!(Buggify, $name)))
+    ($name:literal) => {{
+        $crate::mark_buggify!();
+        $crate::simulating!() && $crate::reach_without_host!(Buggify, $name)
+    }};
+    ($host:expr, $name:literal) => {{
+        $crate::mark_buggify!();
+        $crate::simulating!() && $host.buggify($crate::site!(Buggify, $name))
+    }};
+}
+
+/// A program that uses `buggify!` holds this text between zero bytes, even in production. No site
+/// fires in a hunt of executables, which therefore looks for it.
+#[doc(hidden)]
+pub const BUGGIFY_MARK: &str = "reprise: uses buggify";
+
+#[doc(hidden)]
+#[macro_export]
+macro_rules! mark_buggify {
+    () => {
+        #[used]
+        static MARK: &str = "\0reprise: uses buggify\0";
     };
 }
 
