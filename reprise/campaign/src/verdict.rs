@@ -177,6 +177,8 @@ impl WorkDone<'_> {
                 "has tested little, since an ignored failure ended {runs} before the final \
                  checks; fix that first, or use a profile that avoids it"
             )
+        } else if let Some(unused) = self.unused_input() {
+            unused
         } else if let Some(names) = self.missed_assertions() {
             format!(
                 "had no run in which {names} was reached and true; hunt for longer, change the \
@@ -193,6 +195,20 @@ impl WorkDone<'_> {
 
     fn wanted_rechecks(&self) -> impl Iterator<Item = &Recheck> {
         self.rechecks.iter().filter(|it| self.goal.demands_recheck(&it.id))
+    }
+
+    /// Names what the runs were given and did not act on, with the line that accepts that.
+    fn unused_input(&self) -> Option<String> {
+        let statistics = self.totals.stats.keys();
+        let unused = statistics.filter_map(|name| name.strip_prefix(Catalog::UNUSED_INPUT));
+        let (names, reasons): (Vec<_>, Vec<_>) = unused
+            .filter_map(|text| text.split_once(": "))
+            .map(|(name, reason)| (name, format!("`{name}` ({reason})")))
+            .unzip();
+        (!names.is_empty()).then(|| {
+            let reasons = reasons.join(" and ");
+            format!("has done without {reasons}; to accept that, add `may_not_reach = {names:?}`")
+        })
     }
 
     /// Names the assertions that must be hit, and that no run has hit.

@@ -69,6 +69,8 @@ impl Catalog {
     pub const UNREAD_KEYS: &str = "keys not read: ";
     /// One that did read one.
     pub const READ_KEYS: &str = "keys read: ";
+    /// A run that did without some of what the user gave. A name, `: ` and the reason follow.
+    pub const UNUSED_INPUT: &str = "not acted on: ";
 
     /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {
@@ -82,6 +84,7 @@ impl Catalog {
             Self::FINISHED_STOP,
             Self::UNREAD_KEYS,
             Self::READ_KEYS,
+            Self::UNUSED_INPUT,
         ]
         .iter()
         .any(|it| stat.starts_with(it))

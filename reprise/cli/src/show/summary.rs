@@ -268,6 +268,9 @@ fn work(report: &Report) -> String {
     }
     let mut table = Table::new(["", ">median", ">total", ">seeds"]);
     for (name, stat) in &report.stats {
+        if name.starts_with(reprise_plan::Catalog::UNUSED_INPUT) {
+            continue; // The verdict names it.
+        }
         table.row([name.clone(), grouped(stat.median), abridged(stat.total), percent(stat.share)]);
     }
     format!("\n{}\n{}", style("Work done by reference seeds").bold(), table.folded(width()))
