@@ -1,6 +1,7 @@
 //! A system as a build stores it: the user's TOML file with every path, default and library
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
+use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
@@ -35,8 +36,12 @@ pub struct Description {
     /// How long a node may take to end after SIGTERM.
     pub kill_after: Span,
     pub promises: reprise::history::Promises,
-    /// The messages of SDK assertions that a hunt need not hit.
+    /// The names of what a hunt may leave untested.
     pub may_not_reach: Vec<String>,
+    /// If given, the messages of the assertions that a hunt must hit, and that no SDK declares.
+    pub must_reach: Option<Vec<String>>,
+    /// What the user has given that runs do without.
+    pub unused: Vec<UnusedInput>,
     /// If given, the only types of exception that a program may log.
     pub expected_exceptions: Option<Vec<String>>,
     /// The programs' own settings, which each plan may give other values.
@@ -67,6 +72,15 @@ pub struct Trial {
     pub probes: BTreeMap<String, (String, u32)>,
     /// The other assertions that they declared, such as an `Unreachable`.
     pub assertions: BTreeSet<String>,
+    /// What they gave that nothing reads.
+    pub unused: BTreeSet<UnusedInput>,
+    /// Each machine on which an SDK started, with that SDK's language.
+    pub sdks: BTreeSet<(u8, String)>,
+    /// Those of them that declared an assertion.
+    pub listing_sdks: BTreeSet<(u8, String)>,
+    /// The language of the SDK in each process, by its machine and ID.
+    #[serde(skip)]
+    pub languages: BTreeMap<(u8, Option<u32>), String>,
     /// When each machine that printed a history began it.
     pub first_calls: BTreeMap<u8, Span>,
     /// Whether a final command printed one too.

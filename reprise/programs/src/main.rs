@@ -25,6 +25,7 @@ mod runbook;
 mod system;
 mod tester_files;
 mod tmpfs;
+mod unused;
 
 use std::path::Path;
 use std::process::exit;

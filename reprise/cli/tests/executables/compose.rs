@@ -209,6 +209,53 @@ fn a_read_only_mount_takes_no_write_but_a_volume_within_it_does() {
 }
 
 #[test]
+fn a_hunt_without_some_key_finds_bugs_but_passes_only_once_that_is_accepted() {
+    let workdir = project();
+    let hunt = "hunt --seeds 0..2 --jobs 1";
+    for (key, value) in [("mem_limit", "1g"), ("stop_grace_period", "1s"), ("tmpfs", "/r:size=1k")]
+    {
+        let limited = COMPOSE.replace("ports: [\"80:80\"]", &format!("{key}: '{value}'"));
+        let error = run(&workdir, &limited, 2, hunt)["error"].take();
+        let place = format!("services.store.{key}");
+        assert!(text(&error).contains(&format!("`may_not_reach = [\"{place}\"]`")), "{error}");
+        for list in ["may_not_reach", "ignore"] {
+            let accepted = limited.replace("  profile", &format!("  {list}: [{place}]\n  profile"));
+            run(&workdir, &accepted, 0, hunt);
+        }
+    }
+    let broken = COMPOSE
+        .replace("ports: [\"80:80\"]", "mem_limit: 1g")
+        .replace("- COLOUR", "- BUG=segfault\n      - COLOUR");
+    run(&workdir, &broken, 1, "hunt --seeds 0..200 --jobs 1 --first --no-shrink");
+}
+
+#[test]
+fn services_cannot_share_a_folder_that_one_may_write_however_it_is_spelt() {
+    let workdir = project();
+    shell(&workdir, "mkdir -p shared/inner; ln -s shared link");
+    let sharing = |own: &str, others: &str| {
+        COMPOSE
+            .replace("- data:/data", &format!("- {own}"))
+            .replace("    entrypoint", &format!("    volumes: ['{others}']\n    entrypoint"))
+    };
+    for others in ["./shared:/seen", "./link/:/seen:ro", "./shared/inner:/seen"] {
+        let error = run(&workdir, &sharing("./shared:/v", others), 2, "build")["error"].take();
+        assert!(text(&error).contains("each gets a copy of its own"), "{error}");
+    }
+    run(&workdir, &sharing("./shared:/v:ro", "./shared:/seen:ro"), 0, "build");
+}
+
+#[test]
+fn a_healthcheck_counts_though_no_service_waits_for_it() {
+    let workdir = project();
+    let compose =
+        |test| checking(&workdir, "crash", &format!("healthcheck: {{ test: {test} }}"), ":");
+    run(&workdir, &compose("exit 0"), 0, "replay 1");
+    let error = run(&workdir, &compose("exit 1"), 2, "build")["error"].take();
+    assert!(text(&error).contains("the check of n0 has not succeeded"), "{error}");
+}
+
+#[test]
 fn replicas_cannot_share_a_volume() {
     let workdir = project();
     let compose = checking(&workdir, "crash", "volumes: ['data:/v'], scale: 2", ":");

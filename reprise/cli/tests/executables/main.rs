@@ -25,6 +25,7 @@ mod service;
 mod steering;
 mod supervision;
 mod test_commands;
+mod unused;
 mod verdicts;
 
 use reprise_farm::fixtures::own_address;

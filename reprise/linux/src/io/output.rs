@@ -31,8 +31,11 @@ impl Running<'_> {
     /// Shows the checks the text that goes to a log's file, since a program's last words may be there.
     pub(super) fn note_write_to_file(&mut self, id: ObjectId, bytes: &[u8]) {
         let Kind::File(file) = &self.io.objects[id].kind else { return };
+        let is_sanitizers = |start: &String| crate::image::file_name(&file.path).starts_with(start);
         if !bytes.contains(&0)
-            && (self.object_of(libc::STDERR_FILENO) == Ok(id) || is_named_like_log(&file.path))
+            && (self.object_of(libc::STDERR_FILENO) == Ok(id)
+                || is_named_like_log(&file.path)
+                || self.io.sdk.sanitizer_logs.iter().any(is_sanitizers))
             && str::from_utf8(bytes).is_ok()
             && self.own_spawn().is_none_or(|it| it.output.is_none())
         {

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// Other input than a log's is remembered only if it has one of these.
-const SIGNS: [&str; 4] = ["panic", "xception", "Traceback", "atal error"];
+const SIGNS: [&str; 7] =
+    ["panic", "xception", "Traceback", "atal error", "runtime error", "Sanitizer", "DATA RACE"];
 /// So many words may be put before a line that is passed on, such as a time or a key.
 const PREFIX_WORDS_MAX: usize = 8;
 /// A shorter end of a line may have been read by chance.

@@ -2,6 +2,7 @@
 
 use super::Last;
 use crate::Stream;
+use crate::image::file_name;
 use crate::kernel::{Kernel, Running};
 use std::collections::BTreeSet;
 
@@ -13,6 +14,8 @@ pub const SDK_OUTPUTS: [(&str, &str); 2] =
 pub(super) struct SdkOutput {
     /// Wherever those variables have led any of the node's programs.
     pub files: BTreeSet<String>,
+    /// The starts of the names of the files to which sanitizers have been told to report.
+    pub sanitizer_logs: BTreeSet<String>,
     /// How far the unfinished record has got.
     open_braces: usize,
     is_in_string: bool,
@@ -43,6 +46,12 @@ impl Kernel {
     /// Called for each program that starts, since an image or a script may set the variables.
     pub fn note_sdk_files(&mut self, environment: &[String]) {
         for (name, value) in environment.iter().filter_map(|it| it.split_once('=')) {
+            if name.ends_with("SAN_OPTIONS") || name == "GORACE" {
+                let paths =
+                    value.split([':', ',', ' ']).filter_map(|it| it.strip_prefix("log_path="));
+                let names = paths.map(|path| file_name(path.trim_matches(['"', '\''])));
+                self.io.sdk.sanitizer_logs.extend(names.map(|name| format!("{name}.")));
+            }
             if let Some((_, rest)) = SDK_OUTPUTS.iter().find(|it| it.0 == name) {
                 // It is not the program that looks there.
                 let left_out = self.io.left_out.take();

@@ -5,6 +5,7 @@
 
 use super::liveness::LIVENESS;
 use super::violation_on;
+use crate::unused::UnusedInput;
 use reprise::{Inspector, NodeId, Violation};
 use reprise_plan::FailureKind;
 use serde::Deserialize;
@@ -84,6 +85,21 @@ pub fn completes_setup(line: &str) -> bool {
     line.contains("\"antithesis_setup\"")
         && serde_json::from_str(&as_strict_json(line))
             .is_ok_and(|line: Line| line.antithesis_setup.status == "complete")
+}
+
+/// The language of an SDK, if this is the record with which it starts.
+pub fn announced_language(line: &str) -> Option<String> {
+    let record: serde_json::Value = serde_json::from_str(line).ok()?;
+    record["antithesis_sdk"]["language"]["name"].as_str().map(String::from)
+}
+
+/// A record of a kind that reprise does not know. A later SDK may have a verdict in one.
+pub fn unknown_record(line: &str) -> Option<UnusedInput> {
+    /// Guidance only steers a search.
+    const KNOWN: [&str; 4] = ["assert", "guidance", "sdk", "setup"];
+    let rest = line.strip_prefix('{')?.trim_start().strip_prefix("\"antithesis_")?;
+    let (kind, _) = rest.split_once('"').filter(|(kind, _)| !KNOWN.contains(kind))?;
+    Some(UnusedInput::new(format!("antithesis_{kind}"), "reprise does not know such records"))
 }
 
 /// Whether a line of a log is a record, as it is if an SDK's file is standard output.

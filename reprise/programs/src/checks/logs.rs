@@ -2,7 +2,7 @@
 
 use super::excuses::{self, may_fail};
 use super::logged::{Logged, Traces};
-use super::{exceptions, panics, violation_on};
+use super::{exceptions, panics, sanitizers, violation_on};
 use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Span, Violation};
 use reprise_linux::{Origin, Report, readable_line};
@@ -100,7 +100,14 @@ impl Logs {
         let may_be_data = self.is_in_files && origin != Origin::Panic;
         let prefix = if let Origin::Piped { prefix } = origin { prefix } else { 0 };
         let earlier = &self.machines[node.index()].last_lines;
+        // No failure of a disk excuses what a sanitizer finds.
         if self.panic.is_none()
+            && let Some(symptom) = sanitizers::symptom(line)
+        {
+            let summary = format!("A sanitizer on {node} reported: {line}");
+            let violation = Violation::new(Violation::PROGRAM_PANIC, &symptom, summary);
+            self.panic = Some(violation_on(world, node, violation));
+        } else if self.panic.is_none()
             && let Some((symptom, line)) = panics::shown_by(earlier, line, may_be_data, prefix)
             && !self.met_disk_error(world, node)
         {

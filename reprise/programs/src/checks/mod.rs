@@ -13,6 +13,7 @@ pub mod liveness;
 mod logged;
 mod logs;
 mod panics;
+mod sanitizers;
 pub mod service;
 pub mod steps;
 pub mod stops;

@@ -5,6 +5,7 @@
 //! copy only if it also has the place of one among the lines of its machine and ID.
 
 use crate::loaded::loaded;
+use crate::unused::UnusedInput;
 use reprise::{NodeId, Violation};
 use std::collections::BTreeMap;
 
@@ -19,6 +20,8 @@ struct Machine {
     /// By ID, since its last start.
     sessions: BTreeMap<String, Session>,
     earlier: Vec<Session>,
+    has_printed: bool,
+    has_filed: bool,
 }
 
 #[derive(Default)]
@@ -37,6 +40,15 @@ struct Stray {
 /// Leaves out the end of any string that a logger has put the entry in.
 fn unquoted(entry: &str) -> &str {
     entry.split(['"', '\'', '\\', '\x1b']).next().unwrap_or_default().trim()
+}
+
+/// What a line would add to the history, if it began as it should.
+fn entry_in(line: &str) -> Option<&str> {
+    let (before, entry) = line.split_once("history:")?;
+    let is_code = before.split(|it: char| !it.is_alphabetic()).any(|it| PRINTERS.contains(&it));
+    let entry = unquoted(entry);
+    let verb = entry.split_whitespace().nth(1)?;
+    (!is_code && loaded().description.promises.knows_verb(verb)).then_some(entry)
 }
 
 impl Session {
@@ -63,27 +75,41 @@ impl StrayLines {
     }
 
     pub fn booting(&mut self, machine: NodeId) {
-        let Machine { sessions, earlier } = self.0.entry(machine).or_default();
+        let Machine { sessions, earlier, .. } = self.0.entry(machine).or_default();
         earlier.extend(std::mem::take(sessions).into_values().filter(|it| !it.stray.is_empty()));
     }
 
     pub fn read_entry(&mut self, machine: NodeId, entry: &str) {
         let entry = unquoted(entry);
+        self.0.entry(machine).or_default().has_printed = true;
         self.session(machine, entry).recorded.push(entry.into());
     }
 
     pub fn read_log(&mut self, machine: NodeId, line: &str) {
-        let Some((before, entry)) = line.split_once("history:") else { return };
-        let is_code = before.split(|it: char| !it.is_alphabetic()).any(|it| PRINTERS.contains(&it));
-        let (entry, promises) = (unquoted(entry), &loaded().description.promises);
-        if !is_code && entry.split_whitespace().nth(1).is_some_and(|it| promises.knows_verb(it)) {
+        if let Some(entry) = entry_in(line) {
             let Session { recorded, stray } = self.session(machine, entry);
             stray.push(Stray { line: line.into(), entry: entry.into(), place: recorded.len() });
         }
     }
 
+    /// Notes a line of a log's file. No history is read from there.
+    pub fn read_filed(&mut self, machine: NodeId, line: &str) {
+        if entry_in(line).is_some() {
+            self.0.entry(machine).or_default().has_filed = true;
+        }
+    }
+
+    /// A machine that also prints a history may be filing a copy, or keeping notes for its next start.
+    pub fn unused(&self) -> impl Iterator<Item = UnusedInput> {
+        let only_filing = self.0.iter().filter(|(_, it)| it.has_filed && !it.has_printed);
+        only_filing.map(|(machine, _)| {
+            let reason = "it goes to a file; print it to standard output";
+            UnusedInput::new(format!("history of {machine}"), reason)
+        })
+    }
+
     pub fn check(&self) -> Result<(), Violation> {
-        for (machine, Machine { sessions, earlier }) in &self.0 {
+        for (machine, Machine { sessions, earlier, .. }) in &self.0 {
             let mut all = earlier.iter().chain(sessions.values());
             let logs_copies = all.clone().flat_map(Session::judged).any(|(_, is_copy)| is_copy);
             let Some(Stray { line, .. }) = all.find_map(|it| it.missed(logs_copies)) else {

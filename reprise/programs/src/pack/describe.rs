@@ -119,6 +119,9 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         bug.plan = std::fs::read_to_string(&path).map_err(|it| PackError::Unreadable(path, it))?;
     }
     let test_commands = super::test_commands::find(&machines, nodes as u8, &mut contents.roots)?;
+    let mut unused = file.unused_keys();
+    unused.append(&mut file.unused);
+    unused.extend(super::test_commands::unused(&machines, &test_commands, &mut contents.roots));
     // The commands start at readiness, so not even the trial run can wait to see what that will be.
     let says_when_ready = file.warm_up > Span::ZERO || machines.iter().any(|it| it.ready.is_some());
     let awaits_sdk = (!test_commands.is_empty()).then_some(!says_when_ready);
@@ -146,6 +149,8 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         service: file.service,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,
+        must_reach: file.must_reach,
+        unused,
         expected_exceptions: file.expected_exceptions,
         warm_up: file.warm_up,
         setup_complete: file.setup_complete.or(awaits_sdk),

@@ -1,6 +1,7 @@
 //! The user's TOML file, as `docs/reprise/executables.md` describes it.
 
 use crate::description::RedisClients;
+use crate::unused::UnusedInput;
 use reprise_host::Span;
 use serde::Deserialize;
 use std::collections::BTreeMap;
@@ -63,9 +64,14 @@ pub struct SystemFile {
     pub kill_after: Span,
     #[serde(default)]
     pub settings: BTreeMap<String, VariedSetting>,
-    /// The messages of SDK assertions that a hunt need not hit.
+    /// The names of what a hunt may leave untested.
     #[serde(default)]
     pub may_not_reach: Vec<String>,
+    /// The messages of the assertions that a hunt must hit, for an SDK that does not list them.
+    pub must_reach: Option<Vec<String>>,
+    /// What a compose file has that cannot be said here.
+    #[serde(skip)]
+    pub unused: Vec<UnusedInput>,
     // Makes every other logged exception a finding. Unset because correct servers log the errors
     // that faults cause. Set it once you have read a hunt's list of them. See
     // journal/exits-and-exceptions.md.
@@ -81,6 +87,24 @@ impl SystemFile {
     /// The tables that describe machines, in the order in which those are numbered.
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
         self.node.iter().chain(&self.client).chain(&self.finally)
+    }
+
+    /// The keys that have no effect where they stand.
+    pub fn unused_keys(&self) -> Vec<UnusedInput> {
+        let mut unused = Vec::new();
+        for (table, groups) in [("client", &self.client), ("finally", &self.finally)] {
+            if groups.iter().any(|group| !group.upgrades.is_empty()) {
+                unused.push(UnusedInput::new(format!("{table}.upgrades"), "only nodes get faults"));
+            }
+        }
+        for step in &self.operator {
+            let keys = step.commands().flat_map(Group::keys_of_a_machine);
+            unused.extend(keys.map(|key| {
+                let name = format!("operator.{}.{key}", step.name);
+                UnusedInput::new(name, "a step's command has no machine of its own")
+            }));
+        }
+        unused
     }
 }
 
@@ -182,6 +206,20 @@ impl Group {
             && self.text_files.is_empty()
             && self.upgrades.is_empty()
             && !(self.may_fail || self.sets_up || self.ready.is_some())
+    }
+
+    /// Its further keys that such a command does without.
+    fn keys_of_a_machine(&self) -> impl Iterator<Item = &'static str> {
+        let keys = [
+            ("after", !self.after.is_empty()),
+            ("aliases", !self.aliases.is_empty()),
+            ("hostname", self.hostname.is_some()),
+            ("ready_check", !self.ready_check.is_empty()),
+            ("stop_signal", self.stop_signal.is_some()),
+            ("tmpfs", !self.tmpfs.is_empty()),
+            ("volumes", !self.volumes.is_empty()),
+        ];
+        keys.into_iter().filter_map(|(key, is_given)| is_given.then_some(key))
     }
 }
 

@@ -4,6 +4,7 @@ mod compose;
 mod describe;
 mod file;
 mod gather;
+mod hooks;
 mod installed;
 mod layers;
 mod local;
@@ -29,6 +30,7 @@ use reprise_linux::{LoadError, Table, TreeError};
 use reprise_plan::Violation;
 use reprise_plan::protocol::{REPLY_MARK, Reply};
 use rewritings::Rewritings;
+use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -135,17 +137,22 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
         }
     };
     description.trial = findings.seen;
+    for message in description.must_reach.iter().flatten() {
+        description.trial.probes.entry(message.clone()).or_default();
+    }
     describe::wait_for_a_slow_start(&mut description);
     describe::steer_choices(&mut description);
     contents.roots.common.add_used(&findings.sought.places);
     contents.roots.common.add_named_libraries();
     contents.roots.common.add_listed(&findings.sought.listed);
     contents.roots.common.note_what_is_left_out();
-    write_build(
-        output,
-        &bundle(&description, &mut contents, &findings.loaded, rewritings)?,
-        &runtime,
-    )
+    let mut bundle = bundle(&description, &mut contents, &findings.loaded, rewritings)?;
+    let mut unused = BTreeSet::from_iter(hooks::unused_hooks(&description, &bundle.blobs));
+    unused.extend(description.unused.into_iter().chain(description.trial.unused));
+    unused.retain(|input| !input.is_among(&description.may_not_reach));
+    unused.iter().for_each(|input| eprintln!("note: {input}"));
+    bundle.description.unused = unused.into_iter().collect();
+    write_build(output, &bundle, &runtime)
 }
 
 /// Adds the roots as they now are. `loaded` has the name and the hash of further code in them.

@@ -4,6 +4,7 @@ use super::PackError;
 use super::file::{Group, SystemFile};
 use super::roots::{COMMON, Roots};
 use crate::description::{CommandKind as Kind, Machine, TestCommand};
+use crate::unused::UnusedInput;
 use reprise_host::NodeId;
 use reprise_linux::interpreter_of;
 
@@ -29,6 +30,31 @@ pub fn spare_their_services(file: &mut SystemFile, roots: &mut Roots) {
     if !file.node.iter().all(&mut has_commands) {
         file.client.extend(file.node.extract_if(.., |group| has_commands(group)));
     }
+}
+
+/// The files that are named like test commands, and that no machine would run.
+pub fn unused(machines: &[Machine], found: &[TestCommand], roots: &mut Roots) -> Vec<UnusedInput> {
+    let is_command = |name: &&String| PREFIXES.iter().any(|(prefix, _)| name.starts_with(prefix));
+    let mut unused = Vec::new();
+    for machine in machines {
+        let Some(folder) = roots.find(machine.root, FOLDER) else { continue };
+        for name in folder.children.keys().filter(is_command) {
+            if !folder.children[name].entry.is_directory() {
+                let reason = "a test command must be in a template's folder";
+                unused.push(UnusedInput::new(format!("{FOLDER}/{name}"), reason));
+            }
+        }
+        for (template, commands) in folder.children.iter().filter(|it| !it.0.starts_with(HELPER)) {
+            for name in commands.children.keys().filter(is_command) {
+                let path = format!("{FOLDER}/{template}/{name}");
+                if found.iter().all(|command| command.path != path) {
+                    let reason = "a machine that sets up, or runs last, runs no test commands";
+                    unused.push(UnusedInput::new(path, reason));
+                }
+            }
+        }
+    }
+    unused
 }
 
 pub fn find(

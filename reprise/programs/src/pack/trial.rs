@@ -9,13 +9,13 @@ use super::PackError;
 use super::installed::Installed;
 use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
-use crate::checks::assertions::{Assertion, completes_setup};
+use crate::checks::assertions::{Assertion, announced_language, completes_setup};
 use crate::checks::liveness;
 use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
-use reprise::{Inspector, Profile, Span};
+use reprise::{Inspector, NodeId, Profile, Span};
 use reprise_plan::{Outcome, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -72,9 +72,19 @@ pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
 }
 
 /// Notes what a line from an SDK declares, if this is a trial.
-pub fn note_sdk_line(line: &str) {
+pub fn note_sdk_line(machine: NodeId, process: Option<u32>, line: &str) {
     note(|trial| {
-        match Assertion::parse(line) {
+        if let Some(language) = announced_language(line) {
+            trial.sdks.insert((machine.0, language.clone()));
+            trial.languages.insert((machine.0, process), language);
+        }
+        let assertion = Assertion::parse(line);
+        if assertion.as_ref().is_ok_and(|it| !it.hit)
+            && let Some(language) = trial.languages.get(&(machine.0, process))
+        {
+            trial.listing_sdks.insert((machine.0, language.clone()));
+        }
+        match assertion {
             Ok(it) if it.is_probe() => {
                 trial.probes.insert(it.message.clone(), it.location());
             }

@@ -18,6 +18,7 @@ use crate::pack::trial;
 use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
 use crate::runbook::{Guest, OPERATOR};
+use crate::unused::UnusedInput;
 use reprise::history::Recorder;
 use reprise::registers::RegisterClients;
 use reprise::{
@@ -298,7 +299,7 @@ impl System for Programs {
             .extend(self.tools.statistics(world).chain(keys::statistics(self.history.history())));
         self.coverage.append(&mut self.pending.borrow_mut().stops.statistics);
         self.stray_lines.check()?;
-        if trial::note(|_| ()).is_some() {
+        if trial::note(|trial| trial.unused.extend(self.stray_lines.unused())).is_some() {
             flushing::check(&self.history, self.liveness.received.keys().copied())?;
         }
         let checked = bug_first(self.check_so_far(world), || {
@@ -362,6 +363,8 @@ impl System for Programs {
         self.history.stats(stats);
         stats.extend(self.coverage.clone());
         stats.extend(self.exits.statistics());
+        let description = &loaded().description;
+        stats.extend(description.unused.iter().map(UnusedInput::statistic));
         let started = self.pending.borrow().composer.started;
         stats.extend((started > 0).then(|| ("test_commands".into(), started)));
         stats.insert("log_lines".into(), self.log_lines);

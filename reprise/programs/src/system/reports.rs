@@ -111,9 +111,12 @@ impl Programs {
                     trial::note(|trial| trial.chose = true);
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::File, text, origin, .. })
+                Some(Report::Line { stream: Stream::File, text, origin, is_whole, .. })
                     if !assertions::is_record(text) =>
                 {
+                    if *is_whole {
+                        self.stray_lines.read_filed(node, text);
+                    }
                     self.exits.read_line_of_file(world, node, text, *origin);
                     Ok(())
                 }
@@ -124,12 +127,14 @@ impl Programs {
                 {
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::Sdk, text, is_whole, .. }) => {
-                    self.read_assertion(world, node, text, *is_whole)
+                Some(Report::Line { stream: Stream::Sdk, text, is_whole, process, .. }) => {
+                    self.read_assertion(world, node, *process, text, *is_whole)
                 }
-                Some(Report::Line { text, is_whole, .. }) if assertions::is_record(text) => {
+                Some(Report::Line { text, is_whole, process, .. })
+                    if assertions::is_record(text) =>
+                {
                     self.readiness.read_line(node, text);
-                    self.read_assertion(world, node, text, *is_whole)
+                    self.read_assertion(world, node, *process, text, *is_whole)
                 }
                 Some(Report::Line { text, process, origin, .. }) => {
                     self.read_line(world, node, *process, text, *origin)
@@ -192,10 +197,16 @@ impl Programs {
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
+        process: Option<u32>,
         text: &str,
         is_whole: bool,
     ) -> Result<(), Violation> {
-        trial::note_sdk_line(text);
+        trial::note_sdk_line(node, process, text);
+        if let Some(unused) = assertions::unknown_record(text)
+            && !unused.is_among(&loaded().description.may_not_reach)
+        {
+            self.coverage.extend([unused.statistic()]);
+        }
         if assertions::completes_setup(text) {
             self.readiness.meet(Condition::SetupComplete);
         }

@@ -1,5 +1,6 @@
 //! Reading a compose file as a description. Each service becomes a machine, and `x-reprise` fields
-//! say what compose cannot. Whatever cannot be honoured is named, in a note or in an error.
+//! say what compose cannot. Whatever cannot be honoured is named, in an error or as
+//! [unused input](crate::unused).
 
 mod env_file;
 mod service;
@@ -9,6 +10,7 @@ mod volumes;
 use super::PackError;
 use super::file::SystemFile;
 use super::oci::Archive;
+use crate::unused::UnusedInput;
 use serde_json::{Map, Value};
 use service::{Kind, Service};
 use std::path::{Path, PathBuf};
@@ -31,6 +33,7 @@ struct Project<'a> {
     /// The volumes so far, each with its service.
     mounted: Vec<(String, Volume)>,
     problems: Vec<String>,
+    unused: Vec<UnusedInput>,
 }
 
 impl Project<'_> {
@@ -43,10 +46,17 @@ impl Project<'_> {
         }
     }
 
-    /// For what a system that survives faults cannot rely on anyway.
-    fn note(&self, place: &str, reason: &str) {
+    /// For what a hunt can do without, although it then cannot pass.
+    fn do_without(&mut self, place: &str, reason: &str) {
         if !self.ignored.iter().any(|it| it == place) {
-            eprintln!("note: {place} is not honoured: {reason}");
+            self.unused.push(UnusedInput::new(place, reason));
+        }
+    }
+
+    /// For what Docker does too, although the user may not expect it.
+    fn note(&self, place: &str, remark: &str) {
+        if !self.ignored.iter().any(|it| it == place) {
+            eprintln!("note: {place}: {remark}");
         }
     }
 
@@ -101,8 +111,9 @@ pub fn read(
         serde_json::from_value(own.into()).map_err(|it| in_extension(it.to_string()))?;
     run_build(&system)?;
 
-    let (archives, (mounted, problems)) = (archives(base), Default::default());
-    let mut project = Project { base, top, variables, archives, ignored, mounted, problems };
+    let (archives, (mounted, problems, unused)) = (archives(base), Default::default());
+    let mut project =
+        Project { base, top, variables, archives, ignored, mounted, problems, unused };
     const UNDERSTOOD: [&str; 7] =
         ["configs", "name", "networks", "secrets", "services", "version", "volumes"];
     for key in top.keys().filter(|it| !it.starts_with("x-") && !UNDERSTOOD.contains(&it.as_str())) {
@@ -120,6 +131,7 @@ pub fn read(
             Kind::Finally => system.finally.push(group),
         }
     }
+    system.unused = project.unused;
     if project.problems.is_empty() {
         Ok(system)
     } else {

@@ -1,6 +1,6 @@
 //! One service of a compose file, as a table of a description.
 
-use super::volumes::{Source, Volume};
+use super::volumes::{Source, UNLIMITED, Volume};
 use super::{EXTENSION, Fields, Project, env_file, fields, items, text, texts};
 use crate::pack::file::Group;
 use serde::Deserialize;
@@ -8,7 +8,8 @@ use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
 /// These concern only the world outside the system, or grant what the simulator reports if it is used.
-const WITHOUT_EFFECT: [&str; 15] = [
+/// Whatever `restart` says, a node that a fault has killed must be started again.
+const WITHOUT_EFFECT: [&str; 16] = [
     "annotations",
     "attach",
     "build",
@@ -21,10 +22,12 @@ const WITHOUT_EFFECT: [&str; 15] = [
     "ports",
     "privileged",
     "pull_policy",
+    "restart",
     "security_opt",
     "stdin_open",
     "tty",
 ];
+const ALIKE: &str = "all machines are alike";
 const LIMITS: [&str; 11] = [
     "cap_drop",
     "cpu_shares",
@@ -66,7 +69,8 @@ impl Service<'_, '_> {
         let active = project.variables.get("COMPOSE_PROFILES").unwrap_or_default();
         let profiles = items(&given["profiles"]);
         if !profiles.is_empty() && !profiles.iter().any(|it| active.split(',').any(|on| it == on)) {
-            project.note(&place, "COMPOSE_PROFILES names none of its profiles");
+            project
+                .note(&place, "it is left out, since COMPOSE_PROFILES names none of its profiles");
             return None;
         }
         let (table, entrypoint, command, environment, volumes) = Default::default();
@@ -127,28 +131,29 @@ impl Service<'_, '_> {
                 for (key, value) in fields(value)? {
                     match key.as_str() {
                         "replicas" => self.set("count", count(&value)?),
-                        _ => self.project.note(&format!("{place}.{key}"), "all machines are alike"),
+                        _ => self.project.do_without(&format!("{place}.{key}"), ALIKE),
                     }
                 }
             }
             "tmpfs" => {
                 for given in texts(value)? {
+                    if given.contains("size=") {
+                        self.project.do_without(place, UNLIMITED);
+                    }
                     self.volumes.push(Volume::tmpfs(&given)?);
                 }
             }
             "depends_on" | "healthcheck" if self.project.ignored.iter().any(|it| it == place) => {}
             "depends_on" => self.take_dependencies(value, place),
-            "healthcheck" if self.is_awaited("service_healthy") => {
-                self.set("ready_check", health_check(value)?)
+            // A client may end before its first check, and nothing needs it to be healthy.
+            "healthcheck" if self.is_client() && !self.is_awaited("service_healthy") => {}
+            "healthcheck" => self.set("ready_check", health_check(value)?),
+            "stop_grace_period" => {
+                self.project.do_without(place, "SIGKILL follows after `kill_after`")
             }
-            "healthcheck" => self.project.note(place, "no service waits for it"),
-            "restart" if value == "always" || value == "unless-stopped" => {}
-            "restart" => self
-                .project
-                .note(place, "a node is always started again, and a client only with `may_fail`"),
-            "stop_grace_period" => self.project.note(place, "SIGKILL follows after `kill_after`"),
+            "read_only" if value == false => {}
             "links" if texts(value)?.iter().all(|it| !it.contains(':')) => {}
-            _ if LIMITS.contains(&key) => self.project.note(place, "all machines are alike"),
+            _ if LIMITS.contains(&key) => self.project.do_without(place, ALIKE),
             _ if WITHOUT_EFFECT.contains(&key) || key.starts_with("x-") => {}
             _ => self.project.refuse(place, "the simulator has nothing like it"),
         }
@@ -165,10 +170,10 @@ impl Service<'_, '_> {
                 && health_check(&other["healthcheck"]).is_ok_and(|it| !it.is_empty())
                 || ["ready", "ready_check"].iter().any(|key| !other[EXTENSION][key].is_null());
             match dependency["condition"].as_str() {
-                _ if dependency["required"] == false => {
-                    self.project.note(place, "nothing waits for a service that is not required")
-                }
-                Some("service_healthy") if !can_tell => self.project.note(
+                _ if dependency["required"] == false => self
+                    .project
+                    .do_without(place, "nothing waits for a service that is not required"),
+                Some("service_healthy") if !can_tell => self.project.do_without(
                     place,
                     &format!("give {name} a healthcheck in this file, or x-reprise.ready"),
                 ),
@@ -227,7 +232,7 @@ impl Service<'_, '_> {
             .and_then(Value::as_object)
             .is_some_and(|it| it.len() > 1)
         {
-            self.project.note(place, "all machines are on one network");
+            self.project.do_without(place, "all machines are on one network");
         }
         for (network, settings) in given.as_object().into_iter().flatten() {
             for (key, value) in fields(settings)? {
@@ -295,6 +300,11 @@ impl Service<'_, '_> {
         let mut services =
             self.project.top["services"].as_object().into_iter().flat_map(Fields::values);
         services.any(|it| it["depends_on"][self.name]["condition"] == condition)
+    }
+
+    fn is_client(&self) -> bool {
+        let kind = &self.project.top["services"][self.name][EXTENSION]["kind"];
+        kind.as_str().map_or(self.is_awaited("service_completed_successfully"), |it| it != "node")
     }
 
     fn finish(mut self, extension: &Value) -> Result<(Kind, Group), String> {

@@ -2,7 +2,7 @@
 
 use super::{Project, fields, text};
 use serde_json::Value;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 #[derive(Clone, PartialEq)]
 pub enum Source {
@@ -12,6 +12,20 @@ pub enum Source {
     Bound(PathBuf),
 }
 
+impl Source {
+    /// Whether some file could be reached through both.
+    fn overlaps(&self, other: &Source, base: &Path) -> bool {
+        let real = |path: &Path| base.join(path).canonicalize().unwrap_or_else(|_| base.join(path));
+        match (self, other) {
+            (Source::Named(one), Source::Named(other)) => one == other,
+            (Source::Bound(one), Source::Bound(other)) => {
+                real(one).starts_with(real(other)) || real(other).starts_with(real(one))
+            }
+            _ => false,
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Volume {
     pub source: Source,
@@ -19,6 +33,8 @@ pub struct Volume {
     pub is_read_only: bool,
     pub is_tmpfs: bool,
 }
+
+pub const UNLIMITED: &str = "a tmpfs has no limit on its size";
 
 fn has_option(options: &str, option: &str) -> bool {
     options.split(',').any(|it| it == option)
@@ -72,7 +88,13 @@ impl Volume {
         };
         let options = given.as_str().and_then(|it| it.split(':').nth(2)).unwrap_or_default();
         if has_option(options, "nocopy") || given["volume"]["nocopy"] == true {
-            project.note(place, "a volume starts with what the image has there");
+            project.do_without(place, "a volume starts with what the image has there");
+        }
+        if !given["volume"]["subpath"].is_null() {
+            project.do_without(place, "the whole volume is mounted, whatever its `subpath`");
+        }
+        if !given["tmpfs"]["size"].is_null() {
+            project.do_without(place, UNLIMITED);
         }
         if let Source::Named(name) = volume.source.clone() {
             volume.take_declaration(&name, project)?;
@@ -81,7 +103,7 @@ impl Volume {
     }
 
     /// Reads what the top of the file says of a named volume.
-    fn take_declaration(&mut self, name: &str, project: &Project<'_>) -> Result<(), String> {
+    fn take_declaration(&mut self, name: &str, project: &mut Project<'_>) -> Result<(), String> {
         let declared = project.top.get("volumes").map_or(&Value::Null, |it| &it[name]);
         let option = |key| declared["driver_opts"][key].as_str().unwrap_or_default();
         self.is_read_only |= has_option(option("o"), "ro");
@@ -93,7 +115,7 @@ impl Volume {
             || declared.get("driver").is_some_and(|it| it != "local")
             || declared.get("external").is_some_and(|it| it != false)
         {
-            project.note(
+            project.do_without(
                 &format!("volumes.{name}"),
                 "it is a new directory on the machine's own disk",
             );
@@ -106,7 +128,8 @@ impl Volume {
         let mounted = project.mounted.iter().map(|(other, it)| (other.clone(), it));
         let replica = has_replicas.then(|| (format!("another replica of {service}"), self));
         let shares = |(_, it): &(_, &Volume)| {
-            it.source == self.source && !(it.is_read_only && self.is_read_only)
+            it.source.overlaps(&self.source, project.base)
+                && !(it.is_read_only && self.is_read_only)
         };
         if let Some((other, _)) = mounted.chain(replica).find(shares) {
             let place = format!("services.{service}.volumes");
@@ -114,7 +137,10 @@ impl Volume {
                 |source: &str| format!("{other} has {source} too, but each gets a copy of its own");
             match &self.source {
                 Source::Named(name) => project.refuse(&place, &reason(name)),
-                Source::Bound(path) => project.note(&place, &reason(&path.to_string_lossy())),
+                Source::Bound(path) => {
+                    let reason = reason(&path.to_string_lossy());
+                    project.refuse(&place, &format!("{reason}; add `:ro` if none writes there"))
+                }
                 Source::Anonymous => {}
             }
         }
