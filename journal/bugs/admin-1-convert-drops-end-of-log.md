@@ -8,8 +8,8 @@
 
 **Fix.** A log that ends before that record is damaged, for `convert` and `inspect`. A killed node has no record, but one write cannot make the file longer than its own frame, so bytes beyond a bad frame are damage too. Both commands report any other bad end.
 
-**Left.** If a killed node's log is cut at a batch's boundary, or zeroed from one on, its directory cannot show that. Only comparing members with `inspect` does.
+**A killed node.** If its log is cut at a batch's boundary, or has lost its last file, its own directory cannot show that. So `convert` then needs the directories of all members of the log's last chain, and refuses if one goes further. One intact member is enough, since any later chain shares a member with this one. A planned stop or a backup's manifest already proves the end, so those still convert alone.
 
 **Cost.** A torn write whose length field is itself torn may need `--salvage`.
 
-**Tests.** `a_log_that_ends_before_its_planned_stop_is_damaged` and `a_killed_nodes_log_that_has_lost_more_than_one_write_is_damaged`, in `chainkv/fuzz/tests/hostile/old_formats.rs`.
+**Tests.** `a_killed_nodes_log_that_has_lost_whole_batches_is_refused`, `a_log_that_ends_before_its_planned_stop_is_damaged` and `a_killed_nodes_log_that_has_lost_more_than_one_write_is_damaged`, in `chainkv/fuzz/tests/hostile/old_formats.rs`.

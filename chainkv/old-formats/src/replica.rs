@@ -5,7 +5,7 @@ use crate::log::Log;
 use crate::state::{self, OldState};
 use crate::{planned_stop, unknown};
 use chainkv_core::engine::StorageError;
-use chainkv_core::{BackupError, Chain, Config, Contents, Position, Provenance, Summary};
+use chainkv_core::{BackupError, Chain, Config, Contents, NODES, Position, Provenance, Summary};
 use reprise_host::{Disk, DiskError, NodeId};
 use std::cmp::Ordering;
 use std::sync::Arc;
@@ -24,6 +24,8 @@ pub struct OldReplica<'a> {
     disk: &'a dyn Disk,
     summary: Summary,
     log: Log,
+    /// Whether a planned stop recorded where the log ended.
+    is_end_recorded: bool,
     keys: OldState,
 }
 
@@ -79,15 +81,15 @@ impl<'a> OldReplica<'a> {
         let (Owner { format, cluster, node }, summary, keys) = read_checkpoint(disk)?;
         let (mut log, node) = (Log::read(disk, summary.applied)?, NodeId(node));
         // Later formats did not keep the record up to date.
-        if format == 1
-            && let Some(reached) = planned_stop::read(disk)?.filter(|&it| log.last < it)
-        {
+        let recorded_end = if format == 1 { planned_stop::read(disk)? } else { None };
+        if let Some(reached) = recorded_end.filter(|&reached| log.last < reached) {
             let last = log.last;
             log.damage.get_or_insert(format!(
                 "the log ends at {last:?}, but had reached {reached:?} when the node stopped"
             ));
         }
-        Ok(OldReplica { format, cluster, node, disk, summary, log, keys })
+        let is_end_recorded = recorded_end.is_some();
+        Ok(OldReplica { format, cluster, node, disk, summary, log, is_end_recorded, keys })
     }
 
     /// All that it holds, up to any [damage](Self::damage).
@@ -128,20 +130,71 @@ impl<'a> OldReplica<'a> {
         }
     }
 
-    /// Fills the same node's empty directory with this data, as a restore does. With `salvage`, a
-    /// damaged log is taken as far as it is sound.
+    /// Why the log may lack acknowledged writes, judged by the other nodes' directories.
+    ///
+    /// A log that has lost whole batches at its end looks sound. But each member of its last chain had
+    /// every write that the chain acknowledged, and any later chain included one of them.
+    pub fn doubt(&self, others: &[OldReplica<'_>]) -> Result<Option<String>, StorageError> {
+        if let Some(damage) = self.damage() {
+            return Ok(Some(damage.into()));
+        }
+        for other in others {
+            let node = other.node.0;
+            if other.cluster != self.cluster {
+                return Ok(Some(format!("the directory of node {node} is of another cluster")));
+            }
+            let is_further = other.log.last > self.log.last;
+            let doubt = match self.relation_to(other) {
+                Relation::SameHistory(_) | Relation::Diverged if is_further => "goes further",
+                // That one lacks this log's last START, so what follows the fork never committed.
+                Relation::SameHistory(_) | Relation::Diverged => continue,
+                Relation::Unknown if is_further => "may go further",
+                Relation::Unknown if self.last_members().contains(&other.node) => {
+                    "is too old to show where this one should end"
+                }
+                Relation::Unknown => continue,
+            };
+            return Ok(Some(format!("the log of node {node} {doubt}")));
+        }
+        // A backup's manifest has the length and checksum of each file.
+        if self.is_end_recorded || chainkv_core::is_backup(self.disk)? {
+            return Ok(None);
+        }
+        let is_read = |node: NodeId| node == self.node || others.iter().any(|it| it.node == node);
+        let unread = self.last_members().into_iter().find(|&node| !is_read(node));
+        Ok(unread.map(|NodeId(node)| {
+            format!(
+                "the node was killed, so only the other members can show where its log should end, \
+                 and the directory of node {node} was not given"
+            )
+        }))
+    }
+
+    /// The members of the log's last chain. If it names none, that may have been any nodes.
+    fn last_members(&self) -> Vec<NodeId> {
+        match self.chains().last() {
+            Some(chain) => chain.members.iter().map(|member| member.node).collect(),
+            None => (0..NODES as u8).map(NodeId).collect(),
+        }
+    }
+
+    /// Fills the same node's empty directory with this data, as a restore does. With `salvage`, the
+    /// log is taken as far as it is sound, whatever [doubt](Self::doubt) there is.
     pub fn convert(
         &self,
+        others: &[OldReplica<'_>],
         data: Arc<dyn Disk>,
         config: &Config,
         salvage: bool,
         random: &mut dyn FnMut() -> u64,
     ) -> Result<(Position, Provenance), BackupError> {
         check_owner(self.cluster, self.node, config)?;
-        if let Some(damage) = self.damage().filter(|_| !salvage) {
-            let why =
-                format!("{damage}; use another copy, or add --salvage to keep what comes before");
-            return Err(StorageError::Damaged(why).into());
+        if !salvage && let Some(doubt) = self.doubt(others)? {
+            let why = format!(
+                "acknowledged writes may be missing: {doubt}. Convert the furthest sound log, and \
+                 name the other members' directories after it, or add --salvage to take this as it is"
+            );
+            return Err(StorageError::Foreign(why).into());
         }
         if self.format == 1 {
             self.contents().check_reserved_keys()?;

@@ -18,13 +18,24 @@ static FORMAT_1: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-1.ta
 static FORMAT_2: LazyLock<[Files; NODES]> = LazyLock::new(|| unpack("format-2.tar.gz", "data"));
 
 /// Converts node 0's files, in many small steps, and checks that they stay as they were.
-fn convert(files: &Files, data: &Arc<Memory>, salvage: bool) -> Result<Position, BackupError> {
+fn convert_beside(
+    files: &Files,
+    others: &[Files],
+    data: &Arc<Memory>,
+    salvage: bool,
+) -> Result<Position, BackupError> {
     let small = Settings { checkpoint_keys: 200, segment_bytes: 1 << 10, ..Settings::default() };
     let (old, mut random) = (Memory::of(files.clone()), || fastrand::u64(..));
-    let converted =
-        OldReplica::read(&*old)?.convert(data.clone(), &config(0, small), salvage, &mut random);
+    let disks = Vec::from_iter(others.iter().cloned().map(Memory::of));
+    let others = Vec::from_iter(disks.iter().map(|disk| OldReplica::read(&**disk).unwrap()));
+    let replica = OldReplica::read(&*old)?;
+    let converted = replica.convert(&others, data.clone(), &config(0, small), salvage, &mut random);
     assert!(old.files() == *files, "the old files were changed");
     Ok(converted?.0)
+}
+
+fn convert(files: &Files, data: &Arc<Memory>, salvage: bool) -> Result<Position, BackupError> {
+    convert_beside(files, &FORMAT_1[1..], data, salvage)
 }
 
 /// Where the log ends, unless it may be damaged.
@@ -435,12 +446,34 @@ fn batch_offsets() -> Vec<usize> {
     std::iter::successors(Some(0), next).collect()
 }
 
-/// Nothing in a killed node's directory of format 1 says where its log ended.
+/// Nothing in a killed node's own directory says where its log ended.
 #[test]
-#[should_panic(expected = "the lost writes are not noticed")]
-fn known_issue_a_killed_nodes_log_that_is_cut_between_batches_is_converted() {
-    let (mut files, offsets) = (FORMAT_1[0].clone(), batch_offsets());
-    let whole = end_of(&files).unwrap();
-    last_log(&mut files).truncate(offsets[offsets.len() - 2]);
-    assert!(!end_of(&files).is_ok_and(|end| end < whole), "the lost writes are not noticed");
+fn a_killed_nodes_log_that_has_lost_whole_batches_is_refused() {
+    let [mut cut, mut lost] = [(); 2].map(|()| FORMAT_1[0].clone());
+    last_log(&mut cut).truncate(batch_offsets()[1]);
+    let last_name = lost.keys().rfind(|name| segment_number(name).is_some()).unwrap().clone();
+    lost.remove(&last_name);
+    for files in [cut, lost] {
+        let end = end_of(&files).unwrap();
+        assert!(end < end_of(&FORMAT_1[0]).unwrap());
+        assert_refused_unharmed(&files, "goes further");
+
+        // Only the last member still has the writes.
+        let mut others = FORMAT_1[1..].to_vec();
+        others[..3].iter_mut().for_each(|other| drop(other.remove(&last_name)));
+        let error = convert_beside(&files, &others, &Arc::default(), false).unwrap_err();
+        assert!(error.to_string().contains("goes further"), "{error}");
+        assert_eq!(convert(&files, &Arc::default(), true).unwrap(), end);
+    }
+}
+
+#[test]
+fn a_killed_nodes_log_is_converted_only_beside_those_of_all_other_members() {
+    for absent in 1..NODES {
+        // Its own directory stands for no other.
+        let mut others = FORMAT_1.to_vec();
+        others.remove(absent);
+        let error = convert_beside(&FORMAT_1[0], &others, &Arc::default(), false).unwrap_err();
+        assert!(error.to_string().contains(&format!("node {absent} was not given")), "{error}");
+    }
 }

@@ -145,7 +145,7 @@ pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
     let restored = if chainkv_core::is_backup(&source)? && is_old(&source)? {
         let old = OldReplica::read(&source).map_err(BackupError::from);
-        old.and_then(|old| old.convert(data, &config, arguments.salvage, &mut random))
+        old.and_then(|old| old.convert(&[], data, &config, arguments.salvage, &mut random))
     } else {
         chainkv_core::restore(&source, data, &config, arguments.salvage)
     };

@@ -6,6 +6,7 @@ use crate::credentials::random;
 use anyhow::{Context, Result, ensure};
 use chainkv_core::segment_number;
 use chainkv_old_formats::{OldReplica, Relation};
+use reprise_host::Disk;
 use reprise_host::os::Directory;
 use std::cmp::Ordering;
 use std::path::{Path, PathBuf};
@@ -38,9 +39,13 @@ pub struct ConvertArguments {
     file: PathBuf,
     /// Where the old directory is now
     old: PathBuf,
-    /// Accept a damaged log, as far as it is sound
-    // Saves what precedes the damage. Off because acknowledged writes may follow it. Use it when no
-    // other directory of that history is sound. See journal/format-1-is-converted-offline.md.
+    /// The old directories of the other members of its last chain, or copies of them. They show
+    /// whether its log is whole, and are needed unless the node made a planned stop
+    #[arg(value_name = "OTHER")]
+    others: Vec<PathBuf>,
+    /// Accept a log as far as it is sound, though it may lack acknowledged writes
+    // Saves what there is. Off because acknowledged writes may be missing. Use it when no directory
+    // of that history is sound, or a member's is gone. See journal/format-1-is-converted-offline.md.
     #[arg(long)]
     salvage: bool,
 }
@@ -115,7 +120,8 @@ fn phrase(relation: Relation) -> &'static str {
     }
 }
 
-pub fn convert(ConvertArguments { file, old, salvage }: &ConvertArguments) -> Result<ExitCode> {
+pub fn convert(arguments: &ConvertArguments) -> Result<ExitCode> {
+    let ConvertArguments { file, old, others, salvage } = arguments;
     let (setup, config) = NodeFile::load(file)?;
     let source = open(old)?;
     ensure!(
@@ -126,16 +132,22 @@ pub fn convert(ConvertArguments { file, old, salvage }: &ConvertArguments) -> Re
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
     let failed = || format!("nothing was converted into {}", setup.directory.display());
     let replica = OldReplica::read(&source).with_context(failed)?;
+    let directories = others.iter().map(|folder| open(folder)).collect::<Result<Vec<_>>>()?;
+    let read = |(folder, directory): (&PathBuf, _)| {
+        OldReplica::read(directory).with_context(|| format!("cannot read {}", folder.display()))
+    };
+    let disks = directories.iter().map(|directory| directory as &dyn Disk);
+    let others = others.iter().zip(disks).map(read).collect::<Result<Vec<_>>>()?;
     let (position, _) =
-        replica.convert(data, &config, *salvage, &mut random).with_context(failed)?;
+        replica.convert(&others, data, &config, *salvage, &mut random).with_context(failed)?;
     println!(
         "Converted node {}. Its log ends at {position:?}.\n\
          Start it, start the other four on EMPTY directories, and run `chainkv recover`.\n\
          Keep all five old directories until you have checked the data.",
         setup.node.0
     );
-    if let Some(damage) = replica.damage() {
-        eprintln!("warning: {damage}, so the data MAY LACK acknowledged writes.");
+    if let Some(doubt) = replica.doubt(&others)? {
+        eprintln!("warning: {doubt}, so the data MAY LACK acknowledged writes.");
     } else if let Some(end) = replica.torn_end() {
         eprintln!("warning: {end}. {TORN_ADVICE}");
     }

@@ -58,7 +58,8 @@ fn a_directory_of_format_1_is_refused_and_then_converted_with_every_key_and_id()
     assert_unable(&run(&folder, "convert 3.toml data/3"), "move it away");
     std::fs::rename(folder.path().join("data"), folder.path().join("old")).unwrap();
     assert_unable(&run(&folder, "restore 3.toml old/3"), "`manifest` is missing");
-    let _nodes = recover_after(&folder, port, "convert 3.toml old/3");
+    assert_unable(&run(&folder, "convert 3.toml old/3"), "was not given");
+    let _nodes = recover_after(&folder, port, "convert 3.toml old/3 old/0 old/1 old/2 old/4");
     assert_has_every_key_and_id(port);
 }
 
@@ -72,7 +73,8 @@ fn the_chosen_history_is_served_though_four_abandoned_directories_are_further() 
         assert!(shown.contains(line), "{shown}");
     }
     let port = free_ports(5);
-    let _nodes = recover_after(&folder, port, "convert 0.toml recovered/0");
+    // The other members of that history are gone.
+    let _nodes = recover_after(&folder, port, "convert --salvage 0.toml recovered/0");
     assert_eq!(read(port + 4, "GET key"), "recovered");
 }
 

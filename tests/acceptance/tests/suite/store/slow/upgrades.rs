@@ -10,6 +10,8 @@ const OLDEST: &str = "355af21";
 const FIRST_WITH_IDS: &str = "7087121";
 const LAST_OF_FORMAT_1: &str = "3b9bb35";
 const LAST_OF_FORMAT_2: &str = "aa1cdfea";
+const LAST_OF_FORMAT_3: &str = "38dd6d1f";
+const LAST_OF_FORMAT_4: &str = "9fe8da5a";
 
 /// So that the data is spread over checkpoints, sorted runs and several log files.
 const SIZES: &[&str] =
@@ -96,7 +98,7 @@ fn contents(directory: &str) -> BTreeMap<String, Vec<u8>> {
 }
 
 /// `serve` must refuse format 1, and nothing may change the old directories.
-fn convert(t: &Case, five: &mut Nodes, member: usize) {
+fn convert(t: &Case, five: &mut Nodes, member: usize, was_killed: bool) {
     let before = ALL.map(|node| contents(&data_of(node)));
     for node in ALL {
         let refused = t.start(format!("chainkv serve {}", file_of(node)));
@@ -104,7 +106,8 @@ fn convert(t: &Case, five: &mut Nodes, member: usize) {
         fs::rename(data_of(node), format!("old{node}")).unwrap();
     }
     t.run("chainkv inspect old0 old1 old2 old3 old4");
-    let command = format!("chainkv convert {} old{member}", file_of(member));
+    let others = if was_killed { "old0 old1 old2 old3 old4" } else { "" };
+    let command = format!("chainkv convert {} old{member} {others}", file_of(member));
     for millis in [2, 5, 10, 20] {
         let _killed = t.start(&command);
         sleep(millis);
@@ -157,11 +160,11 @@ fn upgrade_from(commit: &str, security: Security) {
             }
             five.operator = Some("orders/node0");
         }
-        if commit == LAST_OF_FORMAT_2 {
+        if [LAST_OF_FORMAT_2, LAST_OF_FORMAT_3, LAST_OF_FORMAT_4].contains(&commit) {
             five.start(&ALL);
             five.await_all();
         } else {
-            convert(t, &mut five, member);
+            convert(t, &mut five, member, is_oldest);
         }
         ledger.assert_kept(&five);
 
@@ -172,7 +175,7 @@ fn upgrade_from(commit: &str, security: Security) {
         ledger.assert_kept(&five);
         assert_nothing_set_aside(t);
 
-        restore(t, &mut five, NEW, if is_oldest { "convert" } else { "restore" });
+        restore(t, &mut five, NEW, if is_oldest { "convert --salvage" } else { "restore" });
         saved.assert_kept(&five);
         if !is_oldest {
             restore(t, &mut five, old, "restore");
@@ -199,6 +202,9 @@ upgrades! {
     from_the_last_of_format_1_with_tls: LAST_OF_FORMAT_1, Tls;
     from_format_2: LAST_OF_FORMAT_2, Open;
     from_format_2_with_tls: LAST_OF_FORMAT_2, Tls;
+    from_format_3: LAST_OF_FORMAT_3, Open;
+    from_format_4: LAST_OF_FORMAT_4, Open;
+    from_format_4_with_tls: LAST_OF_FORMAT_4, Tls;
 }
 
 /// Gives how much was paid. No request may fail, unless its own node is stopping.
