@@ -8,8 +8,16 @@
 
 **Fix.** A client that is pushed back, and gets under 4 MiB through in a second, is read up to its quota, a quarter of `client_bytes`. That ends once all clients hold three quarters.
 
-**Left.** Beyond the quota a slow pipeline still stands still. Its short replies fit in the client's kernel, so within 5 s the node cannot tell a client that sends all first from one that streams and reads. Refusing both would break bulk loads, and reading on would unbound memory. Neither was built.
+**Beyond the quota** a slow pipeline still stood still. Its short replies fit in the client's kernel, so the node cannot tell a client that sends all first from one that streams and reads. It can tell what a repeat would do. After three seconds with under 2 MiB of progress:
 
-**Cost.** Slow bulk loads hold up to 32 MiB each, where they held 1 MiB.
+| The connection has sent | Beyond its own quota | Within it, when all clients together have filled memory |
+|---|---|---|
+| Only reads, and writes with an ID | It waits | It waits |
+| Also plain `SET` or `MSET` | The rest is refused | It waits, and a repeat may undo another client's later write |
+| Any other write with no ID | The rest is refused | The node reads on, and refuses the largest pipeline if memory runs out |
 
-**Tests.** `slow_pipelines_are_each_taken_in_up_to_their_quota` and `known_issue_a_slow_pipeline_beyond_its_quota_stands_still`, in `chainkv/fuzz/tests/hostile/long_pipelines.rs`.
+To refuse every stalled client is simpler. But it refuses a ledger's own bulk transfers for no gain, and brings back [pipelines-8](pipelines-8-many-pipelines-are-refused.md), in which crowds of bulk loads were refused during a failover.
+
+**Cost.** Slow bulk loads hold up to 32 MiB each, where they held 1 MiB. One that is longer than that, has no IDs, and gets through less than 0.7 MB a second now gets `UNAVAILABLE` for its rest.
+
+**Tests.** `slow_pipelines_are_each_taken_in_up_to_their_quota` and the three that follow it, in `chainkv/fuzz/tests/hostile/long_pipelines.rs`.

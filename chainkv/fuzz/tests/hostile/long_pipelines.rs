@@ -74,10 +74,55 @@ fn slow_pipelines_are_each_taken_in_up_to_their_quota() {
     send_slow_pipelines(2, 31);
 }
 
+/// Checks that each reply is an answer until the first refusal, and gives how many were answered.
+fn count_answers(rig: &mut Rig, conn: ConnId, commands: usize) -> usize {
+    let mut replies = String::new();
+    for _ in 0..10 {
+        rig.wait(Span::secs(1));
+        replies += &rig.ask(conn, "");
+    }
+    let replies = Vec::from_iter(replies.lines());
+    assert_eq!(replies.len(), commands);
+    let answers = replies.iter().take_while(|reply| !reply.starts_with('-')).count();
+    let is_refusal = |reply: &&str| reply.starts_with("-UNAVAILABLE the node is overloaded");
+    assert!(replies[answers..].iter().all(is_refusal));
+    answers
+}
+
 #[test]
-#[should_panic(expected = "the send stood still")]
-fn known_issue_a_slow_pipeline_beyond_its_quota_stands_still() {
-    send_slow_pipelines(1, 40);
+fn a_slow_pipeline_beyond_its_quota_is_refused_before_its_send_times_out() {
+    let mut rig = Rig::serving(Settings { request_timeout_ms: 60_000, ..Settings::default() });
+    let conn = rig.log_in();
+    rig.partition(true);
+    send_all(&mut rig, conn, &writes(40));
+    rig.partition(false);
+    assert!(count_answers(&mut rig, conn, 40 << 10) < 40 << 10);
+}
+
+#[test]
+fn a_pipeline_that_would_count_twice_does_not_stand_still_behind_other_clients() {
+    let settings =
+        Settings { request_timeout_ms: 60_000, client_bytes: 32 << 20, ..Settings::default() };
+    let mut rig = Rig::serving(settings);
+    let conn = rig.log_in();
+    let mut crowd = Crowd::new(&mut rig, 8, writes(4));
+    rig.partition(true);
+    crowd.send_for(&mut rig, 3);
+    let increment = format!("INCR {}\n", "n".repeat(1_018));
+    send_all(&mut rig, conn, &increment.repeat(6 << 10));
+    rig.partition(false);
+    let answers = count_answers(&mut rig, conn, 6 << 10);
+    assert_eq!(rig.ask(conn, &increment), format!(":{}\r\n", answers + 1));
+}
+
+#[test]
+fn a_slow_pipeline_that_is_safe_to_repeat_is_only_slowed() {
+    let mut rig = with_32_mebibytes();
+    let transfer = format!("TRANSFER {} bob 1 ID rent\n", "a".repeat(1_000));
+    let mut client = Crowd::new(&mut rig, 1, transfer.repeat(20 << 10));
+    rig.partition(true);
+    client.send_for(&mut rig, 14);
+    assert_none_refused(&mut rig);
 }
 
 #[test]

@@ -24,7 +24,7 @@ use crate::protocol::Protocol;
 use crate::{Command, ReadMode, Reply, Secrets, Settings};
 use alloc::vec::Vec;
 use ending::Ending;
-use intake::Pressure;
+use intake::{Pressure, Stall};
 use probe::Probe;
 use reprise_host::{ConnId, Instant, Span, buggify, sometimes};
 use unread::Clog;
@@ -70,6 +70,7 @@ pub(super) struct Connection {
     probe: Option<Probe>,
     reading: bool,
     pressure: Option<Pressure>,
+    stall: Stall,
     clog: Option<Clog>,
     /// Its next commands wait until it is quiet.
     is_held: bool,
@@ -110,6 +111,7 @@ impl Connection {
             probe: None,
             reading: true,
             pressure: None,
+            stall: Stall::default(),
             clog: None,
             is_held: false,
             is_deferred: false,
@@ -330,7 +332,10 @@ impl Connection {
         } else {
             self.consumed = 0;
         }
-        batch.iter_mut().for_each(|batch| buffers::trim(&mut batch.load.commands));
+        if let Some(batch) = &mut batch {
+            buffers::trim(&mut batch.load.commands);
+            self.stall.note(&batch.load.commands);
+        }
         if is_too_large {
             self.end_behind_large_request(io.host.now());
             self.refuse(output, context.metrics);
