@@ -487,6 +487,8 @@ impl Connections {
             node,
             opened_at,
             unread_for,
+            pipeline_began_at: connection.began.0,
+            pipeline_bytes: connection.bytes,
             reads_late,
             was_refused,
             pipelines,
