@@ -232,8 +232,11 @@ impl World {
         let (epoch, mut known) = self.seal(change, found);
         let lineage =
             if found.is_some() { change.lineage } else { self.child_of(&change.lineage, epoch) };
-        let chain =
-            Chain { epoch, members: change.members.iter().map(|&it| self.member(it)).collect() };
+        let chain = Chain {
+            epoch,
+            members: change.members.iter().map(|&it| self.member(it)).collect(),
+            by_voters: false,
+        };
         if found.is_some() {
             change.quorum.iter().for_each(|&machine| known.note(epoch, self.member(machine)));
         }

@@ -157,7 +157,7 @@ fn a_machine_with_a_damaged_seat_completes_no_five_until_it_has_rejoined() {
     damage();
     let first = start(&folder, port, [0]);
     await_all_five(port);
-    stop_in_order([first].into_iter().chain(others));
+    stop_in_order(first.into_iter().chain(others));
 
     let nodes = start(&folder, port, ALL);
     await_all_five(port);
