@@ -110,9 +110,17 @@ impl Protocol {
         self.catch_up.stop();
         // A peer may have told of a chain that came after the backup.
         self.route = None;
-        let lineage = own.child(io.host.random(), epoch, last, self.store.open_entries());
+        let lineage = own.child(io.host.random(), epoch, last);
         emit!(io.host, CheckEvent::LineageBegun(lineage.into()));
         self.enter_lineage(io, lineage);
+    }
+
+    /// A disk that gave its data up for an order keeps five from going on without one. That ends once a chain
+    /// serves, so that a power cut during its long copy needs no operator.
+    pub(super) fn tick_keep(&mut self, io: &mut Io<'_>) {
+        if self.store.is_restored && self.store.log.is_blank() && self.is_serving() {
+            self.store.forget_restore(io.host);
+        }
     }
 
     /// The lineage of the order that stands, if one does.

@@ -7,7 +7,9 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
+use crate::{
+    Ancestor, CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status,
+};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -74,12 +76,22 @@ impl Protocol {
         let now = io.host.now();
         self.lineages.heard[from.index()] = Some((status, now));
         if status.lineage.id != self.lineage().id {
+            self.recognise_ancestor(&status.lineage);
             self.consider_following(io, &status.lineage, now)?;
         }
         if status.lineage.id == self.lineage().id {
             self.on_status(io, from, status);
         }
         Ok(())
+    }
+
+    /// A peer can follow only a lineage that names its own as an ancestor, however many recoveries ago.
+    fn recognise_ancestor(&mut self, other: &Lineage) {
+        if !self.lineage().descends_from(other)
+            && let Some(kept) = self.store.applied_history().end_of(other.epoch)
+        {
+            self.store.log.set_lineage(self.lineage().naming(Ancestor { id: other.id, kept }));
+        }
     }
 
     fn consider_following(
@@ -113,8 +125,7 @@ impl Protocol {
             }
             // Its copy may be all that is left, and any number of disks may have been rolled back.
             let has_prevailed = theirs.has_majority && !self.lineage().descends_from(other);
-            let is_needed = has_prevailed || theirs.is_recovering;
-            !self.has_data() || (is_needed && !self.may_be_leaving(other))
+            !self.has_data() || has_prevailed
         } else if self.is_superseded_by(other, now) {
             true
         } else if self.is_rolled_back_from(other, now) {
@@ -159,16 +170,6 @@ impl Protocol {
         other.is_child_of(own)
             && log.last() == other.fork
             && (log.promised() == other.epoch || was_sealed_again())
-    }
-
-    /// Whether this blank node may be a member of a chain that is taking over from `other`, and has
-    /// yet to serve. It must not yield to those that have not heard of that chain's START.
-    fn may_be_leaving(&self, other: &Lineage) -> bool {
-        let (log, own) = (&self.store.log, self.lineage());
-        let last = log.last();
-        let previous = last.index.checked_sub(1).and_then(|index| log.position(index));
-        let ends_with_start = previous.is_some_and(|previous| previous.epoch != last.epoch);
-        own.descends_from(other) && (last == own.fork || ends_with_start)
     }
 
     /// Whether `other` descends from this node's lineage, and three disks hold its first START and
@@ -274,6 +275,8 @@ impl Protocol {
     /// The process must end next, as superseded.
     pub(super) fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
         sometimes!(io.host, "lineage.data_given_up");
+        // This comes first, since the mark counts even if the process dies while it is being written.
+        emit!(io.host, CheckEvent::Superseded);
         if let Err(error) = self.store.mark_successor(&*io.host.disk(), successor) {
             warning!(io.host, "the lineage to go on in could not be saved: {error}");
         }

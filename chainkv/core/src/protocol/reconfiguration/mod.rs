@@ -62,6 +62,14 @@ impl Reconfiguration {
         }
     }
 
+    /// The end of the log that such a chain change has picked.
+    pub(super) fn picked_log(&self) -> Option<Position> {
+        match self.pending_reply {
+            Some(PendingReply::Join { log, .. }) => Some(log),
+            _ => self.proposal.as_ref().and_then(Proposal::best_log),
+        }
+    }
+
     /// Whether others have been asked to seal for this node's proposal.
     pub(super) fn is_public(&self) -> bool {
         self.proposal.as_ref().is_some_and(Proposal::is_public)
@@ -163,7 +171,9 @@ impl Protocol {
         } else if self.knows_sound_chain(now) {
             return Err(ForceError::Serving);
         }
-        if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
+        let is_rival =
+            |peer: &Status| peer.lineage.id != self.lineage().id && (!peer.blank || peer.has_data);
+        if self.heard_of_any_lineage(now).any(|(_, it)| boots.contains(&it.boot) && is_rival(it)) {
             return Err(ForceError::Lineages);
         }
         // This only spares the operator a wait. The sealed reports decide.

@@ -6,7 +6,7 @@
 //! log holds everything that was committed.
 
 use super::Reason;
-use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum, next_era};
+use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum, has_three_voters, next_era};
 use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -62,6 +62,11 @@ impl Proposal {
     /// Others are sealed only once the proposer's own disk has shown that it works.
     pub(super) fn is_public(&self) -> bool {
         !self.reports.is_empty()
+    }
+
+    /// The end of the quorum's best log, while the proposer is copying that.
+    pub(super) fn best_log(&self) -> Option<Position> {
+        if let Phase::Fetching { best, .. } = self.phase { Some(best) } else { None }
     }
 
     /// The node whose log the proposer needs.
@@ -337,7 +342,9 @@ impl Protocol {
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
-        let chain = Chain { epoch: proposal.epoch, members };
+        let reports = proposal.reports.iter().map(|(node, status)| (*node, status));
+        let by_voters = !proposal.forks && has_three_voters(reports, &self.processes);
+        let chain = Chain { epoch: proposal.epoch, members, by_voters };
 
         let lease_may_stand = proposal.lease_may_stand(self.store.last_chain(), &self.health.peers);
         let waits = lease_may_stand || buggify!(io.host, "proposal.wait_anyway");
@@ -352,9 +359,8 @@ impl Protocol {
         let holder = self.store.last_chain().filter(|_| lease_may_stand);
         proposal.lease_holder = holder.map(|last| last.tail().node);
         if proposal.forks {
-            let open = self.store.open_entries();
             proposal.child =
-                Some(self.store.log.lineage().child(io.host.random(), chain.epoch, log, open));
+                Some(self.store.log.lineage().child(io.host.random(), chain.epoch, log));
         }
         emit!(
             io.host,
