@@ -233,9 +233,9 @@ impl World {
         let lineage =
             if found.is_some() { change.lineage } else { self.child_of(&change.lineage, epoch) };
         let chain = Chain {
+            by_voters: found == Some(Quorum::Voters),
             epoch,
             members: change.members.iter().map(|&it| self.member(it)).collect(),
-            by_voters: false,
         };
         if found.is_some() {
             change.quorum.iter().for_each(|&machine| known.note(epoch, self.member(machine)));

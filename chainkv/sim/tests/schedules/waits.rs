@@ -119,6 +119,11 @@ fn one_choice_ends_any_mixture_of_histories_and_destroys_none() {
         lab.start(&ALL);
         let lineages = ALL.map(|it| lab.field(it, "lineage"));
         lab.wait(Span::secs(10));
+        if lab.field(0, "wait") == "replaced_process" {
+            // The machines served the last history, and no disk has that.
+            assert!(!mixture.contains(&3));
+            lab.recover(&ALL);
+        }
         if lab.field(0, "wait") != "split" {
             assert!(lab.is_chain(&ALL) || lab.field(0, "wait") == "blank_disks");
             continue;
