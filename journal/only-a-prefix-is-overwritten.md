@@ -8,7 +8,7 @@ Each sign could be missed. A node could be sealed first, restart twice, trim the
 The signs also fired for nothing, so a disk that was only rolled back made a copy of all its data, and stayed out if that did not fit.
 
 ## The rule
-A *series* is a chain that voters did not form, together with all the chains that voters have formed from it. Each START says whether voters formed it, and a head logs nothing after its START until that has committed.
+A *series* is a chain that voters did not form, together with all the chains that its own voters have formed from it. Each START says whether three voters of the picked log's series formed it, and a head logs nothing after its START until that has committed.
 A log's `History` has one mark for each series: the position of its last entry that is not a START.
 
 **A write is settled by another log if that log's mark for the write's series is no lower than the write. Only settled writes are overwritten. Any other is saved first.**
@@ -53,11 +53,12 @@ MUTANTS
 ## Wrong guesses
 - *That the lender's commit index shows a START to have committed.* A recovery may commit a dead end, and a lender learns that index before it has copied the recovery's START. The proof had to be in the log itself, which is why a head now waits.
 - *That a START of all five may close the series before it at its last position.* That would spare an idle chain a saved file. But five old disks may pick a dead end, which would then settle a write that an absent member's chain had committed.
+- *That any three voters continue the series of the log that they pick.* A second reading found that a wiped node can copy another series' log and bring it into their quorum. Their START would then have settled writes that they knew nothing of. Each voter now reports the series of its vote.
 - *That exact agreement between two lists was needed.* Only writes matter, and every write is in an epoch that has served.
 
 ## What it costs
 - The first write after a chain change waits for the START's commit. Gateways learn of a new head only then, so this matters only if the head stays the same.
-- A needless file is still possible without any lost disk. A head crashes with a write under way, the next chain logs nothing at all, all five restart, and the old head is left out of that chain. `status` then asks a person to look at one command.
+- A needless file is still possible without any lost disk. A head crashes with a write under way, the next chain logs nothing at all, all five restart, and the old head is left out of that chain. The same follows if a failover needs the vote of a process that has been in no chain since the last restart of all five. `status` then asks a person to look at one command.
 - A node whose *applied* writes are contradicted becomes blank, where it used to keep a duplicate and stay a used disk. Three such nodes need `recover`.
 - Old formats prove little. Each of their epochs is a series of its own, and a converted checkpoint knows only its last. A node that is several chains behind at the upgrade, and needs a snapshot, sets its data aside.
 

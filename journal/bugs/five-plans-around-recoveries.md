@@ -25,4 +25,4 @@ The check was wrong. An operator recovered with three nodes while three old proc
 A disk was then rolled back into the old lineage, and dropped that entry, which there had never committed. Two intact disks of the recovery held it.
 
 A node that was never in the recovery would have the same bytes and get the same messages as after an ordinary failover. To pass, the store would have had to save the uncommitted entries of every head that crashes.
-The check now asks only about writes that the node's own lineage or an ancestor acknowledged. It also became stricter: any `superseded.*` file used to pass, and now a synced file must have that very entry.
+The check now excuses a write only if one lineage logged it, another acknowledged it, and the node is neither in that one nor in a descendant. A second reading agreed with the cause, and added the first of those conditions. The check also became stricter: any `superseded.*` file used to pass, and now a synced file must have that very entry.

@@ -149,7 +149,8 @@ pub struct Chain {
     pub epoch: Epoch,
     /// Head first, tail last.
     pub members: Vec<Member>,
-    /// Whether three voters picked the log that it began with. Formats before 5 did not record that.
+    /// Whether three voters of that log's series picked the log that it began with.
+    /// Formats before 5 did not record that.
     pub by_voters: bool,
 }
 

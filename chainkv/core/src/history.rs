@@ -1,7 +1,7 @@
 //! What a log proves about the writes of another log, however far either has been trimmed.
 //!
-//! A *series* is a chain that voters did not form, together with all the chains that voters have formed
-//! from it. Voters forget nothing, so a series has only one committed history, whatever has happened to
+//! A *series* is a chain that voters did not form, together with all the chains that its own voters have
+//! formed from it. Voters forget nothing, so a series has only one committed history, whatever has happened to
 //! any disk. Two series may contradict each other, since each began from whichever disks were at hand.
 //!
 //! A write is *settled* by a later position of its own series that is known to have committed. The write
@@ -52,7 +52,12 @@ impl History {
             Entry::Start(chain) if chain.by_voters => {}
             Entry::Start(_) => _ = self.begin(position),
         }
-        Mark { series: self.0.last().map_or(position.epoch, |mark| mark.series), position }
+        Mark { series: self.series(), position }
+    }
+
+    /// The first epoch of the series in which the log ends.
+    pub(crate) fn series(&self) -> Epoch {
+        self.0.last().map(|mark| mark.series).unwrap_or_default()
     }
 
     /// Takes in the word that the log's `end` has committed, or that a quorum has picked it. Five disks

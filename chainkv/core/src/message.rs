@@ -142,6 +142,8 @@ pub struct Status {
     /// The epoch of the last START that it has synced and that names this process's boot ID. It
     /// cannot have forgotten anything since, and so is a voter.
     pub voted_in: Option<Epoch>,
+    /// The first epoch of that START's [series](crate::History).
+    pub voted_series: Epoch,
     /// Its disk is new, was found damaged or gave its data up, and has been in no chain since.
     pub blank: bool,
     /// An operator has picked its data, as a backup or as one side of a split, and must also order
@@ -194,7 +196,7 @@ pub struct Status {
 }
 
 layout!(struct Status {
-    boot, lineage, promised, last_position, voted_in,
+    boot, lineage, promised, last_position, voted_in, voted_series,
     blank, restored, has_data, forcing, route,
     hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
     lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, damaged, clocks,

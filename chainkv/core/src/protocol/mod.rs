@@ -60,6 +60,7 @@ pub(crate) struct Protocol {
     seat: SeatFile,
     /// The epoch of the last START that names this process and that it has synced.
     voted_in: Option<Epoch>,
+    voted_series: Epoch,
     processes: Processes,
     lineages: Lineages,
     keep: Option<Keep>,
@@ -112,6 +113,7 @@ impl Protocol {
             store,
             seat,
             voted_in: None,
+            voted_series: Epoch::default(),
             processes: Processes::default(),
             keep: None,
             membership: None,
@@ -524,6 +526,7 @@ impl Protocol {
             promised: log.promised(),
             last_position: log.last_position(),
             voted_in: self.voted_in,
+            voted_series: self.voted_series,
             blank: log.is_blank(),
             restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),

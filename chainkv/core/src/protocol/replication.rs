@@ -201,6 +201,9 @@ impl Protocol {
         };
         sometimes!(io.host, self.voted_in.is_none(), "start.makes_voter");
         let is_new = self.voted_in.replace(member.chain.epoch) != Some(member.chain.epoch);
+        if is_new {
+            self.voted_series = self.store.history().series();
+        }
         // An operator may pick the disk of a member whose chain has fallen apart.
         if self.store.is_restored && (is_new || self.health.is_healthy(io.host.now())) {
             self.store.forget_restore(io.host);

@@ -262,14 +262,17 @@ impl Durability {
         let is_elsewhere = context.chains.intact().any(|intact| intact != node);
         let owed = if is_elsewhere { &[][..] } else { &self.acknowledged };
         // A recovery may commit what this node's own history never did. Nothing tells the node of that.
-        let is_of_own_history = |op| {
-            let origin = context.record.details(op).lineage;
-            origin == lineage || lineages.kept_of(lineage, origin).is_some()
+        let is_unknowable = |op| {
+            let acknowledged_in = context.record.details(op).lineage;
+            let logged_in = context.position(op).map(|at| context.chains.lineage_of(at.epoch));
+            logged_in != Some(acknowledged_in)
+                && lineage != acknowledged_in
+                && lineages.kept_of(lineage, acknowledged_in).is_none()
         };
         let writes = owed.iter().flatten().chain(self.given_up.iter().map(|it| &it.1));
         let mut dropped = writes
             .map(|&(_, op)| op)
-            .filter(|&op| holds(last, op) && !holds(kept, op) && is_of_own_history(op));
+            .filter(|&op| holds(last, op) && !holds(kept, op) && !is_unknowable(op));
         let Some(op) = dropped.find(|&op| !is_saved(context, node, op)) else { return Ok(()) };
         let command = context.record.history.input(op);
         let summary = format!(

@@ -153,6 +153,13 @@ impl Proposal {
     }
 }
 
+/// Whether three of these are voters of `series`. Voters of another know nothing of what it has committed,
+/// though a node that has copied its log may bring that into their quorum.
+fn has_voters_of(series: Epoch, reports: &[Report], processes: &Processes) -> bool {
+    let of_series = reports.iter().filter(|(_, status)| status.voted_series == series);
+    has_three_voters(of_series.map(|(node, status)| (*node, status)), processes)
+}
+
 impl Protocol {
     pub(super) fn propose(&mut self, io: &mut Io<'_>, reason: Reason) {
         let now = io.host.now();
@@ -342,8 +349,9 @@ impl Protocol {
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
-        let reports = proposal.reports.iter().map(|(node, status)| (*node, status));
-        let by_voters = !proposal.forks && has_three_voters(reports, &self.processes);
+        let series = self.store.history().series();
+        let by_voters =
+            !proposal.forks && has_voters_of(series, &proposal.reports, &self.processes);
         let chain = Chain { epoch: proposal.epoch, members, by_voters };
 
         let lease_may_stand = proposal.lease_may_stand(self.store.last_chain(), &self.health.peers);
@@ -437,4 +445,15 @@ impl Protocol {
             self.propose(io, Reason::MemberAhead(node));
         }
     }
+}
+
+#[test]
+fn voters_go_on_in_no_series_but_their_own() {
+    let [ours, theirs] = [1, 2].map(|counter| Epoch { counter, ..Epoch::default() });
+    let report = |(node, voted_series)| {
+        (node, Status { voted_in: Some(voted_series), voted_series, ..Status::default() })
+    };
+    let reports: Vec<Report> = all_nodes().zip([ours, ours, ours, theirs]).map(report).collect();
+    assert!(has_voters_of(ours, &reports, &Processes::default()));
+    assert!(!has_voters_of(theirs, &reports, &Processes::default()));
 }
