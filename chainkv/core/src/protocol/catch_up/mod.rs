@@ -22,7 +22,7 @@ use crate::storage::{Store, Unsettled};
 use crate::{CheckEvent, Entry, History, Message, Position};
 use alloc::vec::Vec;
 use rate::CopyRate;
-use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
+use reprise_host::{Instant, NodeId, Span, always, buggify, emit, sometimes};
 use snapshot::SnapshotReceiver;
 
 /// Which log a non-member needs.
@@ -449,6 +449,11 @@ fn merge(io: &mut Io<'_>, store: &mut Store, mut after: Position, entries: Vec<E
             if after != last {
                 sometimes!(io.host, "copy.truncates_log");
                 info!(io.host, "cutting the log back from {last:?} to {after:?} for {position:?}");
+                let is_uncommitted = after.index >= store.committed();
+                always!(io.host, is_uncommitted, "committed_entries_are_final");
+                if !is_uncommitted {
+                    break;
+                }
                 emit!(
                     io.host,
                     CheckEvent::LogReplaced { lineage: io.outbox.lineage, last, kept: after }
