@@ -316,10 +316,10 @@ fn warning(present: &[Status]) -> String {
 /// The nodes that are here, but for which the seats ask for other machines. Empty disks have no past.
 fn replaced_nodes(present: &[Status]) -> Vec<&str> {
     let with_data = present.iter().filter(|status| !is_empty(status));
-    let lacking: BTreeSet<_> =
-        with_data.flat_map(|status| status.field("lacks_machines").split(',')).collect();
+    let replaced: BTreeSet<_> =
+        with_data.flat_map(|status| status.field("replaced_nodes").split(',')).collect();
     let nodes = present.iter().map(|status| status.field("node"));
-    nodes.filter(|node| lacking.contains(&*format!("n{node}"))).collect()
+    nodes.filter(|node| replaced.contains(&*format!("n{node}"))).collect()
 }
 
 /// Repeats the request, but only ever for the processes that the operator saw.

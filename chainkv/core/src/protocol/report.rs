@@ -80,7 +80,7 @@ impl Protocol {
         let (wait, wait_nodes) = self.wait(now).unzip();
         let wait_nodes: Vec<_> =
             wait_nodes.unwrap_or_default().iter().map(|it| it.to_string()).collect();
-        let lacking: Vec<_> = self.lacking_machines(now).iter().map(|it| it.to_string()).collect();
+        let replaced: Vec<_> = self.replaced_nodes(now).iter().map(|it| it.to_string()).collect();
         let delays = self.health.delays(now);
         let is_mending = store.found_damage && (log.is_blank() || store.is_restored);
         let flag = |flag: bool| u8::from(flag).to_string();
@@ -108,7 +108,7 @@ impl Protocol {
             ("quorum", flag(self.sees_quorum(now))),
             ("wait", wait.map_or("none", Wait::name).into()),
             ("wait_nodes", wait_nodes.join(",")),
-            ("lacks_machines", lacking.join(",")),
+            ("replaced_nodes", replaced.join(",")),
             ("slow", self.health.slow().map_or("no".into(), |cause| cause.to_string())),
             ("slow_nodes", slow.join(",")),
             ("sync_ms", delays.sync_ms.to_string()),

@@ -98,14 +98,14 @@ impl Protocol {
         .find_map(|(wait, nodes)| about(wait, nodes))
     }
 
-    /// The nodes whose machines a recovery with those that this node hears would have to do without.
-    pub(super) fn lacking_machines(&self, now: Instant) -> NodeSet {
+    /// The nodes that this one hears, and whose earlier machines a recovery would abandon.
+    pub(super) fn replaced_nodes(&self, now: Instant) -> NodeSet {
         if self.sees_quorum(now) {
             return NodeSet::default();
         }
         let nodes = self.health.peers.heard(now).map(|(node, _)| node).chain([self.me.node]);
         let seats: Vec<_> = nodes.filter_map(|node| Some((node, self.heard_seat(node)?))).collect();
-        seat::lacking(&seats, self.lineage())
+        seat::replaced(&seats)
     }
 }
 

@@ -227,7 +227,6 @@ fn any_number_of_directories_move_without_an_order() {
 fn a_move_takes_the_seat_from_the_original_and_gives_it_to_one_copy() {
     let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
     let nodes = founded(&first, port);
-    signal(nodes[0].0.id(), Signal::STOP);
     assert_unable(&move_step("out", &first, 0), "in use by another process");
     drop(nodes);
     assert_unable(&move_step("in", &first, 0), "is not moving");

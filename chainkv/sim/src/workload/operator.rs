@@ -208,7 +208,10 @@ impl Operator {
         let is_kept = |node: &Watched| {
             node.field("blank:") == Some("0") && node.field("lineage:") == self.kept.as_deref()
         };
-        let keep = self.nodes.iter().position(is_kept).map(|at| NodeId(at as u8));
+        // To name a restored backup would give up the further logs of the same lineage.
+        let kept = (0..).map(NodeId).zip(&self.nodes).filter(|(_, node)| is_kept(node));
+        let keep =
+            kept.min_by_key(|(_, node)| node.field("backup:") == Some("1")).map(|(id, _)| id);
         // A `recover --keep` that was cut short leaves blank disks, and is run again.
         if matches!(wait, Some(Wait::BlankDisks | Wait::ReplacedProcess))
             || (keep.is_some() && self.reported.0.is_some())
