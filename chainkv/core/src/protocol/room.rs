@@ -42,21 +42,23 @@ pub(super) enum LogRoom {
 
 impl Protocol {
     /// An error of the log ends the process, and with it the vote. But a node waits out a full disk
-    /// if a copy may be what has filled it, or if the next chain may need that vote. To its peers the
+    /// if a copy or a loan may be what has filled it, or if the next chain may need that vote. To its peers the
     /// disk is only stuck meanwhile.
     pub(crate) fn on_log_error(
         &mut self,
         io: &mut Io<'_>,
         error: DiskError,
     ) -> Result<(), DiskError> {
+        let has_made_room = error == DiskError::Full && self.store.end_outdated_loans(io.host);
         let log = &self.store.log;
         let may_be_needed = match self.membership {
             // Entries must not wait. Without any, it may have been cut off and be testing its disk.
             Some(_) => log.durable_index() == log.last().index,
             None => !self.is_serving(),
         };
-        let has_reason =
-            (self.voted_in.is_some() && may_be_needed) || !self.catch_up.snapshot.is_empty();
+        let has_reason = has_made_room
+            || (self.voted_in.is_some() && may_be_needed)
+            || !self.catch_up.snapshot.is_empty();
         // These free their room only once the log is settled, so the next process must do that.
         let is_deleting = matches!(self.room, Room::Making(_, Some(_))) || self.store.is_deleting();
         if error != DiskError::Full || !has_reason || is_deleting {

@@ -85,6 +85,11 @@ impl Checkpoints {
         self.engine.is_none() || !matches!(self.merging, Merging::Idle)
     }
 
+    /// Whether the last checkpoint or merge found the disk full.
+    pub(super) fn has_met_full_disk(&self) -> bool {
+        self.rest.is_some()
+    }
+
     pub(super) fn lacks_room(&self) -> bool {
         self.rest.is_some() && (self.waiting.is_some() || self.writing.is_some())
     }

@@ -234,6 +234,9 @@ impl Store {
 
     /// Starts to make the log's changes durable, and any job that the engine was waiting for.
     pub(crate) fn flush(&mut self, host: &mut dyn Host) {
+        if self.table.checkpoints.has_met_full_disk() {
+            self.end_outdated_loans(host);
+        }
         self.table.checkpoints.resume(host);
         self.log.flush(host, self.config.settings.segment_bytes);
     }

@@ -189,6 +189,17 @@ impl Store {
         }
     }
 
+    /// Free space is measured only once a second, and in that time loans may keep enough replaced tables to
+    /// fill the disk. So they end as soon as a write finds it full. Returns whether there were any.
+    pub(crate) fn end_outdated_loans(&mut self, host: &mut dyn Host) -> bool {
+        let checkpoint = self.checkpoint;
+        let had_any = self.loans.open.iter().flatten().any(|loan| loan.position < checkpoint);
+        for to in (0..PARTIES as u8).map(NodeId) {
+            self.end_loan(host, to, |lent| lent < checkpoint);
+        }
+        had_any
+    }
+
     pub(crate) fn tick_loans(&mut self, host: &mut dyn Host) {
         (self.loans.lent_bytes, self.loans.logged_bytes) = (0, 0);
         for to in (0..PARTIES as u8).map(NodeId) {
