@@ -10,7 +10,9 @@ Only two nodes could take entries, so the wait is the manual's. The check counts
 The data was about 130 KB, on disks of 242 KB. We did not trace what took the rest.
 
 ## Why it stays
-An excuse would hide a leak of space unless `room.rs` judged each such wait. That was not tried.
+The limit for coming back after a failure would have to know when each disk was full, and an excuse without that would hide a leak of space.
+
+The check of lasting outages had the same gap, though `liveness` accepts a majority of full disks. `full-disk-has-no-checkpoint` failed it under 2 of 250 lucks, with three disks whose merges did not fit. That check now counts a node as failed if `room.rs` finds its disk smaller than the manual asks.
 
 ## Test
 `chainkv/sim/known-bugs/undeclared/two-full-disks-beside-a-failure.json`.

@@ -94,8 +94,12 @@ impl Availability {
         }
     }
 
-    /// To be called every second or so.
-    pub fn check(&mut self, view: &View<'_>) -> Result<(), Violation> {
+    /// To be called every second or so. A node whose data `has_outgrown` its disk is as good as failed.
+    pub fn check(
+        &mut self,
+        view: &View<'_>,
+        has_outgrown: impl Fn(NodeId) -> bool,
+    ) -> Result<(), Violation> {
         let now = view.world.now();
         let quiet_since = self.progress_at.max(view.chains.boot_or_exit_at());
         let mut outage = self.longest + Span::secs(1);
@@ -113,6 +117,10 @@ impl Availability {
         let Some(sound) = sound.filter(|sound| self.is_quorum(view, sound)) else { return Ok(()) };
         let failed = writes_through(view, &sound);
         if failed.len() < WRITES_MIN {
+            return Ok(());
+        }
+        let with_room = std::array::from_fn(|at| sound[at] && !has_outgrown(NodeId(at as u8)));
+        if !self.is_quorum(view, &with_room) {
             return Ok(());
         }
         self.longest = outage;

@@ -168,6 +168,17 @@ macro_rules! view {
 }
 use view;
 
+/// Whether the node's disk is of limited size, and smaller than the manual asks for its data.
+fn has_outgrown(
+    world: &dyn Inspector,
+    config: &Config,
+    disk_bytes: Option<u64>,
+    node: NodeId,
+) -> bool {
+    let config = Config { node, ..config.clone() };
+    disk_bytes.is_some_and(|bytes| room::check_is_needed(world, &config, bytes).is_ok())
+}
+
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let disk_bytes = Some(setup.settings["disk_bytes"]).filter(|&bytes| bytes > 0);
@@ -284,7 +295,8 @@ impl Checks {
 
     pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
         if self.has_time_limits() && self.watches_nodes {
-            let verdict = self.availability.check(view!(self, world, record));
+            let has_outgrown = |node| has_outgrown(world, &self.config, self.disk_bytes, node);
+            let verdict = self.availability.check(view!(self, world, record), has_outgrown);
             self.defer(world, verdict);
         }
         for node in (0..NODES as u8).map(NodeId) {
@@ -305,9 +317,7 @@ impl Checks {
 
     /// A process has ended by itself. A full disk is then one more failure, though no fault shows it.
     pub fn exited(&mut self, world: &dyn Inspector, node: NodeId) {
-        let config = Config { node, ..self.config.clone() };
-        if self.disk_bytes.is_some_and(|bytes| room::check_is_needed(world, &config, bytes).is_ok())
-        {
+        if has_outgrown(world, &self.config, self.disk_bytes, node) {
             self.service.excuse_moment(world.now());
         }
     }
