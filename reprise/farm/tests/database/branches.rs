@@ -1,7 +1,10 @@
-//! A branch's standing hunt, and what becomes of its findings.
+//! What becomes of a branch's findings.
 
 mod ancestry;
+mod announcements;
 mod late_hunts;
+mod standing;
+mod upgrades;
 
 use crate::farm::*;
 use crate::findings::verified_tasks;
@@ -18,30 +21,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 on_both_databases!(
-    a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone,
     an_unpushed_commit_does_not_have_a_fix_by_being_later,
-    only_its_owner_replaces_a_standing_hunt,
-    a_users_hunts_end_with_their_last_token,
     a_fix_that_is_not_proved_closes_nothing,
     another_package_with_the_same_system_fixes_nothing,
     a_finding_comes_back_only_on_a_commit_after_its_fix,
-    a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt,
-    an_announcement_is_offered_until_it_is_delivered,
     filters_take_text_as_text,
-    a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options,
-    a_standing_hunt_keeps_to_its_package,
     a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own,
     a_fix_goes_with_its_commit_when_a_branch_is_rewritten,
     a_reset_takes_a_branch_back_to_an_earlier_commit,
     hunts_that_add_no_failure_make_the_farm_forget_none,
     the_farms_verdict_does_not_become_a_users_own,
     a_fix_is_verified_with_4096_failures_of_a_lone_campaign,
-    the_failures_behind_a_fix_of_layout_10_are_rechecked,
-    what_a_user_had_verified_under_layout_10_stays_closed,
     the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full,
-    a_bug_that_has_got_a_second_name_is_not_announced_again,
-    a_second_bug_with_the_same_symptom_is_announced,
     a_campaign_is_listed_as_passed_only_if_its_hunt_passes,
 );
 
@@ -204,30 +196,6 @@ fn with_a_finding(database: TestDatabase) -> Team {
     team
 }
 
-fn a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build(database: TestDatabase) {
-    let mut team = Team::new(database);
-    let first = team.follow(0);
-    assert_eq!(team.farm.db.overview().unwrap().branches[0].campaign, Some(first));
-    team.push(2);
-    team.push(1);
-    team.submit("ann", 7, |_, source| source.is_modified = true);
-    team.submit("ann", 8, |_, source| source.branch = "feature".into());
-    team.work();
-    assert_eq!(
-        (team.standing(), team.farm.status(first).ending),
-        (vec![2], Some(Ending::Cancelled))
-    );
-    let second = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
-    let status = team.farm.status(second);
-    assert_eq!((&*status.owner, status.priority), ("lead", Priority::Background));
-    assert!(status.seeds_checked > 0);
-
-    assert!(matches!(team.farm.db.unfollow(&user("ann"), "", "main"), Err(Error::Forbidden(_))));
-    team.farm.db.unfollow(&user("lead"), "", "main").unwrap();
-    team.push(8);
-    assert!(team.standing().is_empty());
-}
-
 fn a_finding_is_bisected_and_its_verified_fix_closes_it_for_everyone(database: TestDatabase) {
     let mut team = with_a_finding(database);
     let finding = team.on("main");
@@ -301,91 +269,6 @@ fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabas
     );
 }
 
-/// Takes away what that layout did not have.
-fn go_back_to_layout_10(team: &Team) {
-    team.farm.database.execute(
-        r#"ALTER TABLE comparisons DROP COLUMN covered; DROP TABLE heads; DROP TABLE ancestry;
-           UPDATE farm SET layout = 10;
-           UPDATE rechecks SET still_fails = 0 WHERE recheck NOT LIKE '%"gone_on":null%';
-           UPDATE rechecks SET recheck =
-               replace(replace(recheck, '"is_verified_by_user":', '"a":'), '"on_farm":', '"b":');
-           UPDATE jobs SET subject =
-               replace(replace(subject, '"verified":', '"a":'), '"on_farm":', '"b":')"#,
-    );
-}
-
-fn upgrade_from_layout_10(team: &Team) {
-    go_back_to_layout_10(team);
-    Database::open(&team.farm.database.location()).unwrap();
-}
-
-#[test]
-fn an_upgrade_waits_for_the_commit_that_an_old_coordinator_is_recording() {
-    let mut team = Team::new(TestDatabase::postgres());
-    team.follow(0);
-    go_back_to_layout_10(&team);
-    let record = format!(
-        "UPDATE farm SET layout = 10;
-         INSERT INTO commits SELECT system, branch, '{}', 1, build, campaign, package FROM commits;
-         DO $$ BEGIN WHILE NOT EXISTS (SELECT FROM pg_locks WHERE NOT granted)
-             LOOP PERFORM pg_sleep(0.01); END LOOP; END $$",
-        commit(1).id
-    );
-    let database = &team.farm.database;
-    std::thread::scope(|scope| {
-        scope.spawn(|| database.execute(&record));
-        let waiting = "SELECT '' || count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-        while database.text(waiting) == "0" {}
-        Database::open(&database.location()).unwrap();
-    });
-    assert_eq!(team.head(), commit(1).id);
-}
-
-fn what_a_user_had_verified_under_layout_10_stays_closed(database: TestDatabase) {
-    let mut team = Team::new(database);
-    let found = team.hunt("ann", 5, "main");
-    let mut tasks = verified_tasks(&team.farm, found);
-    tasks[0].gone_on = Some(build_of(8).0);
-    team.submit("ann", 8, |it, _| it.rechecks = tasks.clone());
-    team.work();
-    assert!(team.on("main").fix.is_some());
-    // Both hunts are from empty state directories, and the second is waiting during an upgrade.
-    upgrade_from_layout_10(&team);
-    for is_waiting in [false, true] {
-        let id = team.submit("ann", 8, |_, _| {});
-        if is_waiting {
-            upgrade_from_layout_10(&team);
-        }
-        team.work();
-        assert!(team.farm.db.results(id).unwrap().rechecks[0].is_closed_by_user());
-        assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
-    }
-
-    // A worker of that version had spooled the next hunt's result.
-    team.submit("ann", 8, |_, _| {});
-    while !matches!(team.worker.task(), Some(Task::Recheck(_))) {
-        team.farm.round(std::slice::from_mut(&mut team.worker));
-    }
-    team.worker.work(u64::MAX);
-    let spooled = &mut team.worker.outbox.last_mut().unwrap().batch.rechecks[0];
-    (spooled.is_verified_by_user, spooled.on_farm) = Default::default();
-    team.work();
-    team.submit("ann", 8, |_, _| {});
-    team.work();
-    assert_eq!(team.farm.db.overview().unwrap().findings[0].label, Label::Gone);
-}
-
-fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) {
-    let mut team = with_a_finding(database);
-    team.push(8);
-    recheck_on_top_of(&mut team, 8);
-    upgrade_from_layout_10(&team);
-    assert_eq!(team.head(), commit(8).id);
-    assert!(team.on("main").fix.is_some());
-    assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
-    assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
-}
-
 fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase) {
     let mut team = with_a_finding(database);
     team.push(8);
@@ -398,40 +281,6 @@ fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase)
         team.work();
         assert_eq!(team.farm.db.results(id).unwrap().rechecks[0].label(), label);
     }
-}
-
-fn a_users_hunts_end_with_their_last_token(database: TestDatabase) {
-    use reprise_farm::api::{NewToken, Role};
-    let mut team = Team::new(database);
-    let db = team.farm.db.clone();
-    let [first, last, _] = [Role::User, Role::Admin, Role::Worker]
-        .map(|role| db.create_token(&NewToken::new("lead", role)).unwrap().id);
-    team.follow(0);
-    for (token, commit, standing) in [(first, 1, vec![1]), (last, 2, vec![])] {
-        let others = team.submit("ci", commit, |_, _| {});
-        db.revoke_token(token).unwrap();
-        db.end_revoked_users_hunts().unwrap();
-        team.work();
-        assert_eq!(team.standing(), standing);
-        assert_eq!(team.farm.status(others).ending, Some(Ending::Complete));
-    }
-}
-
-fn only_its_owner_replaces_a_standing_hunt(database: TestDatabase) {
-    let mut team = Team::new(database);
-    let first = team.follow(0);
-    let source = team.farm.status(first).source;
-    let anns = Submission {
-        priority: Priority::Background,
-        source,
-        ..fake::submission("commit 0", "0..9")
-    };
-    let refusal = team.farm.db.submit("ann", &anns).map(|it| it.id);
-    team.work();
-    assert_eq!(team.farm.status(first).ending, None);
-    assert!(matches!(refusal, Err(Error::Forbidden(_))), "{refusal:?}");
-    let second = team.follow(0);
-    assert_eq!(team.farm.db.overview().unwrap().branches[0].campaign, Some(second));
 }
 
 fn a_fix_that_is_not_proved_closes_nothing(database: TestDatabase) {
@@ -463,24 +312,6 @@ fn another_package_with_the_same_system_fixes_nothing(database: TestDatabase) {
     team.work();
     // Only this package's own build of that commit is judged.
     assert_eq!((team.on("main").fix, &team.judged[3..]), (None, &[6][..]));
-}
-
-fn a_standing_hunt_keeps_to_its_package(database: TestDatabase) {
-    let mut team = Team::new(database);
-    let first = team.follow(0);
-    team.submit("ci", 1, |it, _| {
-        (it.build_id, it.catalog.package) = (build_of(8).0, Some("cache".into()));
-    });
-    team.work();
-    assert_eq!(team.standing(), [0]);
-    team.push(1);
-    let second = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
-    assert_eq!(team.farm.status(second).build_id, build_of(1).0);
-
-    let mut other = fake::submission("commit 8", "0..9");
-    (other.priority, other.source) = (Priority::Background, team.farm.status(first).source);
-    other.catalog.package = Some("cache".into());
-    assert!(matches!(team.farm.db.submit("lead", &other), Err(Error::Invalid(_))));
 }
 
 fn a_branch_that_comes_to_be_followed_needs_a_fix_of_its_own(database: TestDatabase) {
@@ -540,73 +371,6 @@ fn a_reset_takes_a_branch_back_to_an_earlier_commit(database: TestDatabase) {
     }
 }
 
-/// On the commit that this gives a hunt, the first finding's seeds pass, and another has its symptom.
-fn find_by_another_seed(team: &mut Team, number: i64) -> TrackedFinding {
-    let first = team.on("main").summary.id;
-    team.news();
-    let id = team.submit("ann", number, |_, _| {});
-    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
-    team.farm.finish(id, std::slice::from_mut(&mut team.worker));
-    (0..2).for_each(|_| team.work());
-    let all = team.farm.db.findings(&Filter::default()).unwrap().items;
-    all.into_iter().find(|it| it.summary.id != first).unwrap()
-}
-
-fn a_bug_that_has_got_a_second_name_is_not_announced_again(database: TestDatabase) {
-    let mut team = with_a_finding(database);
-    let first = team.on("main").summary.id;
-    let second = find_by_another_seed(&mut team, 6);
-    assert_eq!(team.news(), [""; 0]);
-    assert!(second.story().contains(&format!("may be {first} again")));
-}
-
-fn a_second_bug_with_the_same_symptom_is_announced(database: TestDatabase) {
-    let mut team = with_a_finding(database);
-    // The new plan passes on 5, and the first bug is still in 6.
-    team.worker.presence =
-        |build| if number_of(build) == 6 { Presence::Present } else { Presence::Absent };
-    find_by_another_seed(&mut team, 6);
-    assert_eq!(team.news(), ["found", "bisected"]);
-}
-
-fn a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options(database: TestDatabase) {
-    use reprise_campaign::{Declaration, Goal, IgnoredFinding, Profile};
-    use reprise_driver::triage::{FailureType, FindingId};
-    let ignore = |goal: &mut Goal, name: &str, is_declared: bool| {
-        let id = FindingId(format!("F-{name}"));
-        let failure_type =
-            FailureType::of(&reprise_plan::Violation::new("safety", name, "").into());
-        goal.ignore_too(vec![IgnoredFinding::by_symptom(id.clone(), failure_type)]);
-        let (name, reason, not_reproduced) = Default::default();
-        goal.declared.extend(is_declared.then_some(Declaration {
-            id,
-            name,
-            reason,
-            not_reproduced,
-        }));
-    };
-    let mut team = Team::new(database);
-    team.submit("lead", 0, |it, source| {
-        (it.priority, source.is_standing) = (Priority::Background, true);
-        ignore(&mut it.goal, "a", false);
-        ignore(&mut it.goal, "0", true);
-    });
-    for (number, base) in [(1, None), (2, Some(build_of(1).0))] {
-        team.submit("bob", number, |Submission { goal, .. }, _| {
-            goal.profile = Some(Profile::with_report_list(None, "properties", &["liveness"]));
-            goal.base = base.clone();
-            ignore(goal, "b", false);
-            ignore(goal, &number.to_string(), true);
-        });
-        team.work();
-        let standing = team.farm.db.campaigns().unwrap().remove(0);
-        let report = standing.goal.reporting();
-        assert!(standing.owner == "lead" && report.properties.is_empty());
-        let ignored = Vec::from_iter(report.ignore.into_iter().map(|it| it.symptom));
-        assert_eq!(ignored, ["a".into(), number.to_string()]);
-    }
-}
-
 fn a_campaign_is_listed_as_passed_only_if_its_hunt_passes(database: TestDatabase) {
     let mut team = Team::new(database);
     team.hunt("ann", 5, "main");
@@ -624,20 +388,6 @@ fn a_campaign_is_listed_as_passed_only_if_its_hunt_passes(database: TestDatabase
     assert_eq!(Vec::from_iter(passed.iter().map(|it| it.id)), [whole]);
 }
 
-#[test]
-fn a_restored_database_gives_no_announcement_an_id_that_has_been_used() {
-    let (team, backup) = (with_a_finding(TestDatabase::sqlite()), TestDatabase::sqlite());
-    team.news();
-    team.farm.database.execute(&format!("VACUUM INTO '{}'", backup.location()));
-    let (finding, restored) = (team.on("main").summary.id, Farm::on(backup));
-    let [before, after] = [&team.farm, &restored].map(|farm| {
-        restored.pass(Duration::from_secs(1));
-        farm.db.change_finding(&finding, &FindingChange::Assign("bob".into())).unwrap();
-        farm.db.take_announcement().unwrap().unwrap().id
-    });
-    assert!(before < after && after < 1 << 53, "{before}, {after}");
-}
-
 fn a_finding_comes_back_only_on_a_commit_after_its_fix(database: TestDatabase) {
     let mut team = with_a_finding(database);
     team.push(8);
@@ -649,50 +399,6 @@ fn a_finding_comes_back_only_on_a_commit_after_its_fix(database: TestDatabase) {
     assert_eq!(finding.fix, None);
     assert_eq!(finding.cause, Some(Cause { last_good: Some(commit(8)), first_bad: commit(9) }));
     assert_eq!(team.news(), ["found", "bisected"]);
-}
-
-fn a_muted_finding_is_announced_again_on_its_day_and_still_fails_a_hunt(database: TestDatabase) {
-    let mut team = with_a_finding(database);
-    let (id, db) = (team.on("main").summary.id, team.farm.db.clone());
-    team.news();
-    db.change_finding(&id, &FindingChange::Assign("bob".into())).unwrap();
-    assert_eq!(team.news(), ["assigned"]);
-    let now = db.overview().unwrap().now;
-    assert!(db.change_finding(&id, &FindingChange::Mute(Some(now - 1))).is_err());
-    db.change_finding(&id, &FindingChange::Mute(Some(now + 3000))).unwrap();
-    db.change_finding(&id, &FindingChange::Assign("cy".into())).unwrap();
-    let hunt = team.hunt("ann", 5, "feature");
-    assert!(db.export(hunt).unwrap().findings[0].0.counts());
-    assert_eq!(db.overview().unwrap().findings[0].label, Label::Known);
-    let elsewhere = team.on("feature");
-    assert_eq!(
-        (&*elsewhere.owner, elsewhere.muted_until, team.news()),
-        ("cy", Some(now + 3000), vec![])
-    );
-
-    team.farm.pass(Duration::from_secs(3001));
-    db.follow_branches().unwrap();
-    assert_eq!(
-        (team.on("main").muted_until, team.news()),
-        (None, vec!["unmuted".into(), "assigned".into()])
-    );
-}
-
-fn an_announcement_is_offered_until_it_is_delivered(database: TestDatabase) {
-    let team = with_a_finding(database);
-    let take = || {
-        Vec::from_iter(
-            std::iter::from_fn(|| team.second.take_announcement().unwrap()).map(|it| it.id),
-        )
-    };
-    // The coordinator that took them has died.
-    assert!(matches!(take()[..], [first, second] if first < second));
-    assert_eq!(take(), [0; 0]);
-    team.farm.pass(Duration::from_secs(11));
-    assert_eq!(team.farm.db.overview().unwrap().announcements_waiting, 2);
-    assert_eq!(team.news(), ["found", "bisected"]);
-    team.farm.pass(Duration::from_secs(700));
-    assert_eq!(take(), [0; 0]);
 }
 
 fn filters_take_text_as_text(database: TestDatabase) {
@@ -730,16 +436,4 @@ fn filters_take_text_as_text(database: TestDatabase) {
         (days.len(), sum(|it| it.campaigns), sum(|it| it.failed), sum(|it| it.opened)),
         (30, 2, 1, 1)
     );
-}
-
-#[test]
-#[should_panic(expected = "one bug has two names")]
-fn known_issue_a_bug_whose_recheck_passes_by_luck_gets_a_second_name() {
-    let mut team = with_a_finding(TestDatabase::sqlite());
-    let id = team.submit("ann", 6, |_, _| {});
-    team.worker.symptom = |it| (it.0 == 1).then(|| "stale read".into());
-    team.farm.finish(id, std::slice::from_mut(&mut team.worker));
-    team.work();
-    let all = team.farm.db.findings(&Filter::default()).unwrap().items;
-    assert_eq!(all.len(), 1, "one bug has two names");
 }
