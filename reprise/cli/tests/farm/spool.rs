@@ -6,7 +6,7 @@
 use crate::cluster::{Cluster, ENDLESS};
 use crate::workdir::{Running, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
-use reprise_farm::fixtures::{layout_7, layout_8};
+use reprise_farm::fixtures::{layout_7, layout_8, layout_11};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::fs;
@@ -118,7 +118,7 @@ fn a_spool_that_is_damaged_or_of_another_version_or_farm_is_kept_and_not_believe
     fs::create_dir_all(cluster.workdir.path("west/workers/0/spool")).unwrap();
     let strays = [
         ("damaged", whole.replace(r#""panic""#, r#""manic""#)),
-        ("newer", whole.replacen(r#"{"version":3"#, r#"{"version":4"#, 1)),
+        ("newer", whole.replacen(r#"{"version":4"#, r#"{"version":5"#, 1)),
         ("foreign", String::from_utf8(layout_7("killed-spool.json")).unwrap()),
     ];
     let path = |stray| format!("west/workers/0/spool/{stray}.json");
@@ -136,7 +136,7 @@ fn a_spool_that_is_damaged_or_of_another_version_or_farm_is_kept_and_not_believe
 
 #[test]
 fn a_database_and_a_spool_of_each_earlier_version_are_taken_over() {
-    [layout_7, layout_8].into_iter().for_each(take_over);
+    [layout_7, layout_8, layout_11].into_iter().for_each(take_over);
 }
 
 fn take_over(old_file: fn(&str) -> Vec<u8>) {

@@ -45,7 +45,7 @@ use std::time::Duration;
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it, and extend
 /// `upgrade`.
-const LAYOUT: i64 = 11;
+const LAYOUT: i64 = 12;
 
 /// An open database. Clones share its connections, which are made again whenever they break.
 #[derive(Clone)]

@@ -1,13 +1,13 @@
-//! A database of layout 7, 8 or 9 is taken over with every result.
+//! A database of an earlier layout is taken over with every result.
 //!
 //! The files were written by the versions that had those layouts, as their READMEs say.
 
 use crate::farm::*;
 use reprise_driver::triage::FailureType;
-use reprise_farm::api::{Ending, Exchange, FarmId, Task};
+use reprise_farm::api::{Ending, Exchange, FarmId, Filter, Task};
 use reprise_farm::database::{Database, Error};
 use reprise_farm::fixtures::{
-    FakeWorker, TestDatabase, fake, layout_7, layout_8, layout_9, on_both_databases,
+    FakeWorker, TestDatabase, fake, layout_7, layout_8, layout_9, layout_11, on_both_databases,
 };
 use reprise_plan::FailureKind::{Nondeterminism, Violation};
 use reprise_plan::Seed;
@@ -18,6 +18,7 @@ on_both_databases!(
     campaigns_that_were_open_in_layout_8_keep_their_results_and_their_debts,
     campaigns_of_layout_9_keep_their_results_and_go_on,
     builds_and_corpora_of_layout_9_are_served_at_once_and_move_to_the_store,
+    campaigns_findings_and_branches_of_layout_11_are_kept,
     an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again,
     a_database_of_an_unknown_layout_is_refused_unharmed,
     a_running_campaign_lists_every_failure_of_a_crash_whose_symptom_gains_a_site,
@@ -104,19 +105,45 @@ fn builds_and_corpora_of_layout_9_are_served_at_once_and_move_to_the_store(datab
     assert_eq!(plans(), 20);
 }
 
+fn campaigns_findings_and_branches_of_layout_11_are_kept(database: TestDatabase) {
+    let late = restore(&database, layout_11);
+    let (mut farm, running) = (Farm::on(database), FarmId(16));
+    for id in (1..=running.0).map(FarmId) {
+        assert_eq!(farm.db.audit(id).unwrap().problems, [""; 0], "{id}");
+    }
+    assert_eq!([6, 11].map(|id| farm.failing(FarmId(id))), [[0, 7], [0, 7]]);
+    let branch = farm.db.overview().unwrap().branches.remove(0);
+    assert_eq!((&*branch.branch, &*branch.head.unwrap().id), ("main", "000005c"));
+    let on_main = Filter { branch: "main".into(), ..Filter::default() };
+    let finding = farm.db.findings(&on_main).unwrap().items.remove(0);
+    assert_eq!(finding.cause.unwrap().first_bad.id, "0000061");
+    assert_eq!(finding.fix.unwrap().verified_on.unwrap().1.id, "000005c");
+
+    assert!(!farm.failing(running).contains(&0));
+    farm.db.exchange(&[&late]).unwrap();
+    assert!(farm.failing(running).contains(&0));
+    farm.pass(2 * LEASE_LIFE);
+    let mut workers = fake_workers(4, sevenths);
+    workers.iter_mut().for_each(|worker| worker.seed_time = Duration::from_millis(10));
+    let status = farm.finish(running, &mut workers);
+    assert_eq!((status.seeds_failed, status.findings), (143, 1));
+}
+
 #[test]
 fn an_upgraded_database_has_the_columns_and_indexes_of_a_new_one() {
-    let [new, from_7, from_8, from_9] =
-        [None, Some(layout_7 as fn(&str) -> _), Some(layout_8), Some(layout_9)].map(|old| {
-            let database = TestDatabase::sqlite();
-            old.map(|file| restore(&database, file));
-            Database::open(&database.location()).unwrap();
-            database.text(
+    let schema_of = |database: &TestDatabase| {
+        Database::open(&database.location()).unwrap();
+        database.text(
             "SELECT group_concat(it.name || '.' || coalesce(columns.name, '') ORDER BY it.name, cid)
              FROM sqlite_schema AS it LEFT JOIN pragma_table_info(it.name) AS columns",
         )
-        });
-    assert_eq!([&from_7, &from_8, &from_9], [&new; 3]);
+    };
+    let new = schema_of(&TestDatabase::sqlite());
+    for old_file in [layout_7, layout_8, layout_9, layout_11] {
+        let database = TestDatabase::sqlite();
+        restore(&database, old_file);
+        assert_eq!(schema_of(&database), new);
+    }
 }
 
 fn assert_taken_over(database: TestDatabase, late: &Exchange) {
@@ -177,7 +204,7 @@ fn an_upgrade_that_is_cut_short_changes_nothing_and_is_made_again(database: Test
 
 fn a_database_of_an_unknown_layout_is_refused_unharmed(database: TestDatabase) {
     restore(&database, layout_7);
-    for layout in [6, 12] {
+    for layout in [6, 13] {
         database.execute(&format!("UPDATE farm SET layout = {layout}"));
         let before = contents(&database);
         assert!(matches!(Database::open(&database.location()), Err(Error::Setup(_))));

@@ -1,7 +1,7 @@
-//! Takes over a database of layout 7, 8, 9 or 10.
+//! Takes over a database of any layout from 7 to 11.
 //!
 //! It is all one transaction, so a process that is killed part-way has changed nothing. The tables and
-//! the leases come first, since the later steps use the ordinary code, which reads only layout 11.
+//! the leases come first, since the later steps use the ordinary code, which reads only layout 12.
 
 mod branches;
 mod leases;
@@ -15,7 +15,7 @@ use crate::database::{Error, Settings};
 
 /// Upgrades a database, unless its layout is unknown. Says whether it did.
 pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
-    if !(matches!(layout, 8..=10) || (layout == 7 && to_8::change_tables(sql)?)) {
+    if !(matches!(layout, 8..=11) || (layout == 7 && to_8::change_tables(sql)?)) {
         return Ok(false);
     }
     tracing::info!(layout, "upgrading the database");
@@ -26,7 +26,10 @@ pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
         sql.long_script(include_str!("to_10_storage.sql"))?;
         sql.long_script(include_str!("to_10_branches.sql"))?;
     }
-    sql.long_script(include_str!("to_11.sql"))?;
+    if layout < 11 {
+        sql.long_script(include_str!("to_11.sql"))?;
+    }
+    sql.long_script(include_str!("to_12.sql"))?;
     if layout < 9 {
         leases::upgrade(sql)?;
         if layout == 7 {
@@ -37,7 +40,9 @@ pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
     if layout < 10 {
         branches::upgrade(sql)?;
     }
-    verified::upgrade(sql)?;
+    if layout < 11 {
+        verified::upgrade(sql)?;
+    }
     Ok(true)
 }
 

@@ -6,7 +6,7 @@ use reprise_driver::runner::BuildId;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-const VERSION: u64 = 3;
+const VERSION: u64 = 4;
 /// A file ends with this field, which covers all that comes before it.
 const CHECKSUM: &str = r#","checksum":"#;
 
@@ -43,8 +43,8 @@ impl Contents {
                 upgrade(json).map_err(damaged)
             }
             Some(2) if is_whole => upgrade(json).map_err(damaged),
-            Some(VERSION) if is_whole => serde_json::from_slice(text).map_err(damaged),
-            None | Some(2 | VERSION) => Err("it is damaged: its checksum is wrong".into()),
+            Some(3 | VERSION) if is_whole => serde_json::from_slice(text).map_err(damaged),
+            None | Some(2..=VERSION) => Err("it is damaged: its checksum is wrong".into()),
             Some(other) => Err(format!("its version is {other}, and this program's is {VERSION}")),
         }
     }
