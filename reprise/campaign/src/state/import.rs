@@ -63,6 +63,16 @@ pub struct Origin {
 }
 
 impl Origin {
+    /// Whether the copy was made at the campaign's end. The workers of one that is stopped still send
+    /// what they have.
+    pub fn is_final(&self) -> bool {
+        match self.status {
+            CampaignStatus::Running => false,
+            CampaignStatus::Stopped => self.silent_leases == 0,
+            CampaignStatus::Finished => true,
+        }
+    }
+
     /// Whether this is its name, with or without the random part at the end.
     pub fn is_called(&self, name: &str) -> bool {
         self.name.strip_prefix(name).is_some_and(|rest| rest.is_empty() || rest.starts_with('-'))
