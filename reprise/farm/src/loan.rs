@@ -266,14 +266,15 @@ fn a_lent_core_whose_runs_differ_from_the_borrowers_is_an_error() {
     }
 }
 
-/// The URL of a balancer that picks one of these at random for each request.
+/// The URL of a balancer that picks one of these at random for each request, which takes `delay` to reach it.
 #[cfg(test)]
-fn balancer(urls: Vec<String>) -> String {
+fn balancer(urls: Vec<String>, delay: Duration) -> String {
     use std::io::{BufRead, BufReader, Write, copy};
     let listener = std::net::TcpListener::bind(crate::fixtures::own_address()).unwrap();
     let (url, mut luck) =
         (format!("http://{}", listener.local_addr().unwrap()), fastrand::Rng::with_seed(1));
     let mut pass_on = move |mut client: std::net::TcpStream| {
+        std::thread::sleep(delay);
         let address = urls[luck.usize(..urls.len())].trim_start_matches("http://");
         let mut server = std::net::TcpStream::connect(address)?;
         let (mut request, mut line) = (BufReader::new(client.try_clone()?), String::new());
@@ -292,13 +293,27 @@ fn a_loan_is_found_behind_a_balancer_that_picks_a_coordinator_for_each_request()
     let database = crate::fixtures::TestDatabase::sqlite();
     let all = [(); 4].map(|()| crate::fixtures::serve(&database));
     let (key, build) = (crate::api::Key::random(), BuildId::of(&[]));
-    let url = balancer(all.iter().map(|it| it.0.url().into()).collect());
+    let url = balancer(all.iter().map(|it| it.0.url().into()).collect(), Duration::ZERO);
     let client = Client::new(&url, &key.0, None).unwrap().apart();
     all[0].1.open_loan(&LoanTerms { key, build, other_build: None, campaign: None }).unwrap();
     // With no limit on time, the machine's load cannot explain a miss.
     let ask = || client.about_loan_within(Duration::MAX, &LoanRequest::Want(0));
     let missed = (0..200).filter(|_| ask().is_err()).count();
     assert_eq!(missed, 0, "{missed} of 200 requests missed it");
+}
+
+#[test]
+#[should_panic(expected = "a request missed it")]
+fn known_issue_a_loan_is_found_behind_a_balancer_over_a_slow_network() {
+    let database = crate::fixtures::TestDatabase::sqlite();
+    let all = [(); 4].map(|()| crate::fixtures::serve(&database));
+    let (key, build) = (crate::api::Key::random(), BuildId::of(&[]));
+    let urls = all.iter().map(|it| it.0.url().into()).collect();
+    let client = Client::new(&balancer(urls, 2 * crate::api::LOAN_BEAT), &key.0, None).unwrap();
+    let client = client.apart();
+    all[0].1.open_loan(&LoanTerms { key, build, other_build: None, campaign: None }).unwrap();
+    let is_found = |_| client.about_loan(&LoanRequest::Want(0)).is_ok();
+    assert!((0..20).all(is_found), "a request missed it");
 }
 
 #[test]

@@ -298,7 +298,7 @@ impl Farm {
         seen_failing: &[Seed],
     ) -> Result<Campaign> {
         let import = self.ask(|client| client.export(status.id))?;
-        self.ask(|client| client.status_again(status))?;
+        let later = self.ask(|client| client.status_again(status))?;
         let build = &import.build_id;
         check_build(&status.build_id, build)?;
         if import.tally.totals.seeds_failed > 0 || !import.findings.is_empty() {
@@ -313,6 +313,10 @@ impl Farm {
             silent_leases: import.silent_leases,
             displaced: false,
         };
+        // Its workers' last failures came meanwhile, and may be in no finding of this copy.
+        if origin.status == CampaignStatus::Stopped && later.seeds_failed != status.seeds_failed {
+            origin.status = CampaignStatus::Running;
+        }
         let is_lost = |seed: &&Seed| import.findings.iter().all(|(_, seeds)| !seeds.contains(seed));
         if origin.status == CampaignStatus::Finished
             && let Some(seed) = seen_failing.iter().find(is_lost)

@@ -1,10 +1,12 @@
 //! Following a farm's campaign as if it were a local hunt.
 
-use super::Farm;
+use super::{Farm, campaign_status};
 use crate::Context;
 use crate::show::{ProgressView, note};
 use anyhow::Result;
-use reprise_campaign::{CampaignId, Notice, Progress, Report, State, Verdict};
+use reprise_campaign::{
+    Campaign, CampaignId, CampaignStatus, Notice, Progress, Report, State, Verdict,
+};
 use reprise_farm::api::{Client, Error, Status};
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
@@ -13,6 +15,8 @@ use std::time::{Duration, Instant};
 const POLL: Duration = Duration::from_millis(400);
 /// If no worker has begun on a campaign after this long, the user is told.
 const UNSERVED: Duration = Duration::from_secs(15);
+/// How long the workers of a stopped campaign are given to send what they have.
+const LAST_RESULTS_WITHIN: Duration = Duration::from_secs(5);
 
 /// Whether this command started the campaign, which decides what Ctrl-C does.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,7 +48,7 @@ impl<'a> Follower<'a> {
         let build = status.build_id.clone();
         let copied = self.watch(status).and_then(|status| {
             super::check_build(&build, &status.build_id)?;
-            farm.copy(cx, state, &status, &self.announced)
+            self.copy_at_its_end(state, &status)
         });
         let campaign = copied.map_err(|error| {
             // Its name is now another's, which those commands must not be aimed at.
@@ -61,6 +65,28 @@ impl<'a> Follower<'a> {
             note(format_args!("note: cannot look for late failures of earlier hunts: {error:#}"));
         }
         Ok(campaign.id)
+    }
+
+    fn copy_at_its_end(&self, state: &State, status: &Status) -> Result<Campaign> {
+        let copy = |status: &Status| self.farm.copy(self.cx, state, status, &self.announced);
+        let copy_again = || {
+            let later = self.farm.ask(|client| client.status_again(status))?;
+            super::check_build(&status.build_id, &later.build_id)?;
+            later.finished.then(|| copy(&later)).transpose()
+        };
+        let (mut campaign, since) = (copy(status)?, Instant::now());
+        while campaign_status(status) == CampaignStatus::Stopped
+            && state.origin(campaign.id).is_some_and(|it| !it.is_final())
+            && since.elapsed() < LAST_RESULTS_WITHIN
+        {
+            std::thread::sleep(POLL);
+            match copy_again() {
+                // The copy stands, and is known not to be final.
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Unreachable(_))) => break,
+                later => campaign = later?.unwrap_or(campaign),
+            }
+        }
+        Ok(campaign)
     }
 
     /// A failure can reach the farm after its hunt has exited with 0. The copy of such a hunt is made

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use reprise_campaign::recheck::Evidence;
-use reprise_campaign::{CampaignId, CampaignStatus, State};
+use reprise_campaign::{CampaignId, Origin, State};
 use reprise_driver::file::replace;
 use reprise_farm::api::{FarmId, Submission};
 use std::collections::BTreeSet;
@@ -23,7 +23,7 @@ pub(super) fn remember(file: &Path, name: &str, submission: &Submission) -> Resu
 /// The submitted campaigns that may add to a finding's evidence, and were not copied at their end.
 pub fn uncopied_hunts(state: &State, evidence: &Evidence<CampaignId>) -> Result<Vec<String>> {
     let copies = state.campaigns()?.into_iter().filter_map(|it| state.origin(it.id));
-    let copied = copies.filter(|it| it.status != CampaignStatus::Running).map(|it| it.name);
+    let copied = copies.filter(Origin::is_final).map(|it| it.name);
     let copied = BTreeSet::from_iter(copied);
     let own = evidence.occurrences().flat_map(|it| [&*it.finding.id.0, it.build_id.as_str()]);
     let own = BTreeSet::from_iter(own);

@@ -97,6 +97,11 @@ impl Exchange {
             && self.failures.is_empty()
             && self.pieces.is_empty()
     }
+
+    /// Whether `holding` is complete. A heartbeat, or a delivery from a spool, leaves it empty.
+    pub(crate) fn lists_all_leases(&self) -> bool {
+        self.want > 0 || self.is_farewell()
+    }
 }
 
 /// The answer to an [`Exchange`]. All of its pieces are durably recorded, apart from those of the
@@ -110,7 +115,7 @@ pub struct ExchangeReply {
     /// Leases to end as [`End::Done`] as soon as the run under way, if any, has its result.
     pub drain: Vec<LeaseId>,
     /// Leases that are not open: ended, cancelled or reissued. Kill their runs, and send only
-    /// those of their pieces that [still matter](Piece::matters_if_late).
+    /// those of their pieces that [still matter](Piece::matters_if_late), and the last.
     pub withdrawn: Vec<LeaseId>,
     /// Leases whose failures could not be recorded, since the farm knows of no such work of this
     /// worker's. Keep those pieces.

@@ -104,11 +104,11 @@ impl Database {
                 "SELECT worker, id, campaign, awaited FROM closed_leases WHERE id = ANY($1)";
             let awaited = "SELECT worker, id, campaign, awaited FROM closed_leases
                            WHERE worker = ANY($1) AND awaited > 0";
-            let gone = ids.iter().zip(exchanges).filter(|(_, it)| it.is_farewell());
+            let listing = ids.iter().zip(exchanges).filter(|(_, it)| it.lists_all_leases());
             let leases = [
                 (open, ids.clone()),
                 (closed, mentioned),
-                (awaited, gone.map(|it| *it.0).collect()),
+                (awaited, listing.map(|it| *it.0).collect()),
             ];
             let leases =
                 leases.map(|(query, ids)| sql.later::<(i64, _, _, bool)>(query, values![ids]));

@@ -168,11 +168,15 @@ impl Lease {
         }
     }
 
-    /// Ends it, since the farm has. Its results are still wanted.
+    /// Ends it, since the farm has. Its results are still wanted, and its end tells that they are all.
     pub fn withdraw(&mut self) {
-        self.end(End::Done);
+        match self.has_run {
+            // Its core ends it, after reading what the killed executor has left in the pipe.
+            true => drop(self.release()),
+            false => self.end(End::Done),
+        }
         self.seal();
-        self.sealed.retain(|sized| sized.piece.matters_if_late());
+        self.sealed.retain(|sized| sized.piece.matters_if_late() || sized.piece.end.is_some());
     }
 
     /// Whether it has results that are not yet sealed, and should not wait for a heartbeat.

@@ -186,6 +186,26 @@ mod tests {
     }
 
     #[test]
+    fn a_failure_in_the_pipe_of_a_withdrawn_lease_comes_no_later_than_its_end() {
+        let (table, mut piece) = (with_one_lease(), Piece::new(ID));
+        let (build_id, run_limit) = (BuildId::of(&[]), SILENCE_MAX);
+        let spec = ExecutorSpec { build_id, executable: "unused".into(), run_limit };
+        let (executor, _) = Executor::start("/bin/true".as_ref(), &spec).unwrap();
+        table.with(ID, |lease| lease.run(executor));
+        for _ in 0..2 {
+            table.apply(&[], ExchangeReply { withdrawn: vec![ID], ..Default::default() });
+        }
+        fake::check(&mut piece.batch, Seed(0), Duration::ZERO, Some("stale read"));
+        table.with(ID, |lease| {
+            lease.add(SizedPiece::new(piece, 100));
+            lease.end(End::Done);
+            lease.seal();
+        });
+        let [last] = &sealed(&table)[..] else { panic!("not one") };
+        assert!(last.has_failure() && last.end.is_some());
+    }
+
+    #[test]
     fn passes_are_still_sent_after_their_lease_is_withdrawn() {
         let (table, mut piece) = (with_one_lease(), Piece::new(ID));
         fake::check(&mut piece.batch, Seed(0), Duration::ZERO, None);

@@ -1,7 +1,7 @@
 //! A failure that comes after its lease has expired is not lost, though it never repeats.
 
 use crate::farm::*;
-use reprise_farm::api::{Ending, FarmId, Task};
+use reprise_farm::api::{End, Ending, FarmId, Piece, Task};
 use reprise_farm::database::Settings;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::{FailureKind, Seed};
@@ -16,6 +16,7 @@ on_both_databases!(
     a_spot_check_that_differs_is_kept_however_late_it_is,
     it_is_kept_after_a_year,
     its_build_is_kept_for_a_worker_that_is_away_and_for_a_week_after_a_campaign_ends,
+    its_worker_is_awaited_until_its_last_piece_in_spite_of_a_delayed_request,
     it_is_not_acknowledged_if_it_cannot_be_recorded,
     it_is_nondeterminism_if_the_seed_has_passed_even_in_a_finished_campaign,
     it_changes_nothing_if_the_seed_has_failed_again,
@@ -277,7 +278,30 @@ fn its_build_is_kept_for_a_worker_that_is_away_and_for_a_week_after_a_campaign_e
 
     assert!(is_kept_after(&farm, 3 * week, "new"));
     farm.talk(&mut sleeper);
+    assert!(is_kept_after(&farm, DAY, "new"), "it may find more until it has the reply");
+    farm.db.exchange(&[&sleeper.heartbeat()]).unwrap();
+    assert!(is_kept_after(&farm, DAY, "new"), "a heartbeat lists no leases");
+    farm.talk(&mut sleeper);
     assert!(!is_kept_after(&farm, DAY, "new"));
+}
+
+fn its_worker_is_awaited_until_its_last_piece_in_spite_of_a_delayed_request(
+    database: TestDatabase,
+) {
+    let mut farm = Farm::on(database);
+    let (id, mut sleeper) = (farm.submit("ann", "0..5"), FakeWorker::new("sleeper", never));
+    let delayed = sleeper.exchange();
+    farm.talk(&mut sleeper);
+    farm.db.cancel(&user("ann"), id).unwrap();
+    farm.finish(id, &mut []);
+    farm.pass(Duration::from_secs(600));
+    farm.db.exchange(&[&delayed]).unwrap();
+    assert_eq!(farm.db.export(id).unwrap().silent_leases, 1);
+
+    let last = Piece { end: Some(End::Done), ..Piece::new(sleeper.leases[0].0.lease) };
+    sleeper.outbox.push(last);
+    farm.talk(&mut sleeper);
+    assert_eq!(farm.db.export(id).unwrap().silent_leases, 0);
 }
 
 fn it_is_not_acknowledged_if_it_cannot_be_recorded(database: TestDatabase) {

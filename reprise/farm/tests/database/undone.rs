@@ -16,6 +16,8 @@ on_both_databases!(
     time_in_which_no_worker_serves_a_hunt_is_not_spent,
     nor_is_time_in_which_its_lease_waits_for_a_core,
     workers_that_cannot_start_a_build_use_up_no_tries,
+    nor_do_they_keep_a_repetition_from_the_only_sound_machine,
+    nor_send_it_back_to_its_own_machine_while_another_is_sound,
     borrowed_cores_do_not_keep_a_failure_from_being_shrunk,
 );
 
@@ -120,6 +122,11 @@ fn nor_is_time_in_which_its_lease_waits_for_a_core(database: TestDatabase) {
     assert_eq!(farm.finish(id, &mut workers).ending, Some(Ending::Complete));
 }
 
+fn fail_to_start(worker: &mut FakeWorker) {
+    worker.end(End::Failed("the worker cannot start a process".into()));
+    worker.outbox[0].never_began = true;
+}
+
 fn workers_that_cannot_start_a_build_use_up_no_tries(database: TestDatabase) {
     let (mut farm, mut sound) = (Farm::on(database), fake_workers(1, sevenths));
     let id = farm.submit("ann", "0..1");
@@ -129,13 +136,41 @@ fn workers_that_cannot_start_a_build_use_up_no_tries(database: TestDatabase) {
         farm.talk(worker);
         farm.db.sweep().unwrap();
         assert!(matches!(worker.task(), Some(Task::Shrink(_))));
-        worker.end(End::Failed("the worker cannot start a process".into()));
-        worker.outbox[0].never_began = true;
+        fail_to_start(worker);
         farm.talk(worker);
         assert!(worker.task().is_none());
     }
     farm.pass(2 * LEASE_LIFE);
     assert_eq!(farm.finish(id, &mut sound).findings_shrunk, 1);
+}
+
+/// Hunts on one sound machine, beside a faulty worker and the `idle` ones. No time passes.
+fn finishes_beside_a_faulty_worker(farm: &mut Farm, idle: &mut [FakeWorker]) -> bool {
+    idle.iter_mut().for_each(|worker| farm.talk(worker));
+    let (id, mut sound) = (farm.submit("ann", "0..1"), fake_workers(1, sevenths));
+    (0..2).for_each(|_| farm.round(&mut sound));
+    let (mut faulty, mut repetitions) = (FakeWorker::new("faulty", sevenths), 0);
+    for _ in 0..20 {
+        farm.round(&mut sound);
+        farm.talk(&mut faulty);
+        if let Some(task) = faulty.task() {
+            repetitions += u32::from(matches!(task, Task::Repeat { .. }));
+            fail_to_start(&mut faulty);
+        }
+    }
+    assert_eq!(repetitions, 1);
+    farm.status(id).finished
+}
+
+fn nor_do_they_keep_a_repetition_from_the_only_sound_machine(database: TestDatabase) {
+    assert!(finishes_beside_a_faulty_worker(&mut Farm::on(database), &mut []));
+}
+
+fn nor_send_it_back_to_its_own_machine_while_another_is_sound(database: TestDatabase) {
+    let (mut farm, mut other) = (Farm::on(database), [FakeWorker::new("other", sevenths)]);
+    assert!(!finishes_beside_a_faulty_worker(&mut farm, &mut other));
+    farm.talk(&mut other[0]);
+    assert!(matches!(other[0].task(), Some(Task::Repeat { .. })));
 }
 
 fn borrowed_cores_do_not_keep_a_failure_from_being_shrunk(database: TestDatabase) {

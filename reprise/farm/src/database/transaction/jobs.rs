@@ -129,6 +129,11 @@ impl Transaction<'_> {
     ) -> Result<(), Error> {
         let job = self.jobs.row(id);
         job.failed_on.insert(worker.id);
+        // The machine that it has avoided may be the only sound one.
+        let has_another_machine = job.failed_on.len() as u64 + 1 < self.farm.worker_counts.machines;
+        if !has_another_machine || job.has_waited(self.now) {
+            job.avoid = None;
+        }
         match job.has_failed_on_all(self.farm.worker_counts) {
             true => self.job_failed(id, worker, why),
             false => self.requeue(id, 0, why),

@@ -13,6 +13,8 @@ use std::collections::{BTreeMap, BTreeSet};
 const OVERDUE: i64 = 15_000;
 /// A campaign with such a burden got its cores before its failures were known, and must give them back.
 const BURDEN_MAX: f64 = 2.0;
+/// No request is taken to be held up for longer than this.
+const DELAY_MAX: i64 = 3_600_000;
 
 /// What some campaigns have to say to one exchange.
 #[derive(Default)]
@@ -69,16 +71,29 @@ impl Database {
 
 impl Transaction<'_> {
     /// The workers of the closed leases that these exchanges are about, or their spools, are back.
-    /// They name or send all that they know, so they are no longer awaited.
+    /// They name or send all that they know, so they are no longer awaited. But a worker that holds a
+    /// lease may find more, until it sends that lease's last piece or no longer has it.
     fn note_mentions(&mut self, callers: &[(&Worker, &Exchange)]) {
         let exchanges = || callers.iter().map(|(_, exchange)| exchange);
-        let sent = exchanges().flat_map(|it| &it.pieces).map(|piece| &piece.lease);
-        let held = exchanges().flat_map(|it| &it.holding).chain(sent);
+        let ended = exchanges().flat_map(|it| {
+            let pieces = it.pieces.iter();
+            let last =
+                pieces.filter(|piece| piece.end.is_some() || !it.holding.contains(&piece.lease));
+            last.map(|piece| &piece.lease)
+        });
         let gone = callers.iter().filter(|(_, it)| it.is_farewell()).map(|(worker, _)| worker.id);
-        let (held, gone) = (BTreeSet::from_iter(held), BTreeSet::from_iter(gone));
+        let (ended, gone) = (BTreeSet::from_iter(ended), BTreeSet::from_iter(gone));
         let heard = self.closed_leases.iter();
-        let heard = heard.filter(|(id, it)| held.contains(id) || gone.contains(&it.worker));
-        self.stop_awaiting(heard.map(|(&id, _)| id).collect());
+        let heard = heard.filter(|(id, it)| ended.contains(id) || gone.contains(&it.worker));
+        self.stop_awaiting(heard.map(|(&id, _)| id).collect(), i64::MAX);
+        let is_dropped = |(id, grant): &(&LeaseId, &Grant)| {
+            callers.iter().any(|(worker, it)| {
+                worker.id == grant.worker && it.lists_all_leases() && !it.holding.contains(id)
+            })
+        };
+        // A request from before a lease was granted does not list it either.
+        let dropped = self.closed_leases.iter().filter(is_dropped);
+        self.stop_awaiting(dropped.map(|(&id, _)| id).collect(), self.now - DELAY_MAX);
         for name in exchanges().flat_map(|it| &it.failures) {
             self.leases.entry(name.lease).and_modify(|lease| lease.has_failures = true);
         }
@@ -108,12 +123,16 @@ impl Transaction<'_> {
         }
     }
 
-    fn stop_awaiting(&mut self, leases: Vec<LeaseId>) {
+    fn stop_awaiting(&mut self, leases: Vec<LeaseId>, if_closed_before: i64) {
         if !leases.is_empty() {
-            let update = "UPDATE closed_leases SET awaited = 0 WHERE id = ANY($1) AND awaited > 0";
+            let update = "UPDATE closed_leases SET awaited = 0
+                          WHERE id = ANY($1) AND awaited > 0 AND awaited < $2";
             self.sql.change(
                 update,
-                values![Vec::from_iter(leases.iter().map(|id| id.0.cast_signed()))],
+                values![
+                    Vec::from_iter(leases.iter().map(|id| id.0.cast_signed())),
+                    if_closed_before
+                ],
             );
         }
     }
@@ -132,7 +151,7 @@ impl Transaction<'_> {
             for &id in &own {
                 self.lose_lease(id, "the workers that took it were killed")?;
             }
-            self.stop_awaiting(own);
+            self.stop_awaiting(own, i64::MAX);
         }
         self.workers.insert(worker.id, worker);
         Ok(recorded)
