@@ -142,5 +142,7 @@ fn s3(network: Network) -> Result<AmazonS3Builder, String> {
     // It fails only if there is one already.
     let _ = Arc::unwrap_or_clone(cryptography()).install_default();
     let retry = RetryConfig { max_retries: 2, retry_timeout: TIMEOUT, ..RetryConfig::default() };
+    // The farm deletes one object at a time, and several stores lack the call that deletes many.
+    let builder = builder.with_disable_bulk_delete(true);
     Ok(builder.with_allow_http(in_clear.is_some()).with_retry(retry))
 }

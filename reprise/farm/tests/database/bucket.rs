@@ -1,4 +1,4 @@
-//! As much of S3 as a farm uses, for one bucket called `builds`, on loopback.
+//! The calls that every S3-compatible store has, for one bucket called `builds`, on loopback.
 
 use axum::body::Bytes;
 use axum::extract::State;
@@ -63,15 +63,6 @@ impl Bucket {
         }
         xml + "</ListBucketResult>"
     }
-
-    fn delete(&self, request: &str) -> String {
-        let mut xml = String::from("<DeleteResult>");
-        for (key, _) in request.split("<Key>").filter_map(|it| it.split_once("</Key>")) {
-            self.objects().remove(key);
-            xml += &format!("<Deleted><Key>{key}</Key></Deleted>");
-        }
-        xml + "</DeleteResult>"
-    }
 }
 
 async fn serve(
@@ -87,7 +78,10 @@ async fn serve(
     let key = uri.path().strip_prefix("/builds").unwrap().trim_start_matches('/');
     let answer = match (method, key) {
         (Method::GET, "") => Some(bucket.list(uri.query().unwrap()).into()),
-        (Method::POST, "") => Some(bucket.delete(str::from_utf8(&body).unwrap()).into()),
+        (Method::DELETE, key) => {
+            bucket.objects().remove(key);
+            Some(Bytes::new())
+        }
         (Method::GET | Method::HEAD, key) => bucket.objects().get(key).cloned(),
         (Method::PUT, key) => {
             bucket.objects().insert(key.into(), body);
