@@ -17,6 +17,7 @@ mod error;
 mod exchange;
 mod grouper;
 mod lines;
+mod location;
 mod quota;
 mod read;
 mod schedule;
@@ -58,8 +59,8 @@ pub struct Database {
 }
 
 impl Database {
-    /// Opens a `postgres://` URL, which may list several hosts, or else the SQLite file at this
-    /// path. An empty database is given its tables, and one of an earlier layout is upgraded.
+    /// Opens a PostgreSQL URL or connection string, which may list several hosts, or the SQLite file at
+    /// this path. An empty database is given its tables, and one of an earlier layout is upgraded.
     pub fn open(location: &str) -> Result<Database, Error> {
         Database::open_with(location, Trust::default())
     }

@@ -5,7 +5,7 @@
 
 use crate::database::sql::{Sql, values};
 use crate::database::store::{Store, unusable};
-use crate::database::{Database, Error, store_copy};
+use crate::database::{Database, Error, location, store_copy};
 use std::sync::Arc;
 
 /// How often a copy is checked, if the farm changes meanwhile.
@@ -61,11 +61,14 @@ impl Database {
     /// Keeps chunks in this folder, or under this `s3://` URL, from now on. If the farm has had a
     /// store, this must be that one or a copy of it.
     pub fn use_store(&self, location: &str) -> Result<(), Error> {
-        let location = match location.contains("://") {
-            true => location.trim_end_matches('/').into(),
-            false => {
-                std::path::absolute(location).map_err(unusable(location))?.display().to_string()
-            }
+        let location = if location.contains("://") {
+            location.trim_end_matches('/').into()
+        } else if location::is_path(location) {
+            std::path::absolute(location).map_err(unusable(location))?.display().to_string()
+        } else {
+            let advice =
+                "name s3://BUCKET/PATH, or put ./ before a folder that looks like an address";
+            return Err(unusable(location)(advice));
         };
         for attempt in 0.. {
             match self.place()? {

@@ -17,6 +17,28 @@ fn refusal<T>(result: Result<T, Error>) -> String {
 }
 
 #[test]
+fn each_form_that_psql_takes_reaches_the_server() {
+    let server = Postgres::start();
+    write(&Database::open(&server.url()).unwrap()).unwrap();
+    let options = [
+        "keepalives_count=3",
+        "target_session_attrs=primary",
+        "client_encoding=LATIN1",
+        "fallback_application_name=farm",
+        "sslcompression=0",
+        "krbsrvname=postgres",
+        "ssl=true",
+    ];
+    let urls = options.map(|option| format!("{}?{option}", server.url()));
+    let pairs = format!("host='{}' user=farm dbname=postgres", server.socket_folder().display());
+    for form in urls.iter().chain([&pairs]) {
+        assert!(Postgres::ask(form, "SELECT 1").is_some(), "psql refuses {form}");
+        let tokens = Database::open(form).unwrap().tokens().unwrap();
+        assert_eq!(tokens[0].name, "Żofia 😀", "{form}");
+    }
+}
+
+#[test]
 fn no_setting_gets_a_commit_acknowledged_that_no_standby_has() {
     let primary = Postgres::start();
     Database::open(&primary.url()).unwrap();

@@ -74,7 +74,7 @@ pub struct Args {
 /// The option that names a farm's database.
 #[derive(clap::Args)]
 pub struct DatabaseChoice {
-    /// A postgres:// URL, or a SQLite file [default: the one that `farm up` or `farm serve` makes
+    /// A PostgreSQL URL or connection string, or a SQLite file [default: the one that `farm up` or `farm serve` makes
     /// in the state directory]
     #[arg(long, value_name = "URL|FILE", env = "REPRISE_DATABASE", hide_env_values = true)]
     pub database: Option<String>,

@@ -55,7 +55,7 @@ enum TokenStore {
 impl Access {
     fn open(&self, cx: &Context) -> Result<TokenStore> {
         // The state directory's own may be left over from long ago, so whatever is named comes first.
-        let own = cx.directory().join("farm").join(DATABASE_FILE);
+        let own = std::path::absolute(cx.directory().join("farm").join(DATABASE_FILE))?;
         let own = (self.farm.url().is_none() && own.exists()).then(|| own.display().to_string());
         match self.database.database.clone().or(own) {
             Some(database) if self.farm.farm.is_none() => {

@@ -11,7 +11,7 @@ mod value;
 
 pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
-use crate::database::{Error, Trust};
+use crate::database::{Error, Trust, location};
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::marker::PhantomData;
@@ -115,12 +115,17 @@ pub(crate) struct Sql {
 
 impl Pool {
     pub fn new(location: &str, trust: Trust) -> Result<Pool, Error> {
-        let backend: Box<dyn Backend> = match location.split_once("://") {
-            Some(("postgres" | "postgresql", _)) => {
-                Box::new(postgres::Postgres::new(location, trust)?)
-            }
-            Some(_) => return Err(Error::Setup("name a postgres:// URL or a file's path".into())),
-            None => Box::new(sqlite::Sqlite::new(location)?),
+        let backend: Box<dyn Backend> = if location::is_postgres(location) {
+            Box::new(postgres::Postgres::new(location, trust)?)
+        } else if location::is_path(location) {
+            Box::new(sqlite::Sqlite::new(location)?)
+        } else {
+            // It is not quoted, since it may hold a password.
+            return Err(Error::Setup(
+                "name a postgres:// URL or a file's path; put ./ before a path that looks like an \
+                 address"
+                    .into(),
+            ));
         };
         let (idle, busy, freed, writing) = Default::default();
         Ok(Pool { backend, idle, busy, freed, writing })

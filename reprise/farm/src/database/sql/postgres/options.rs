@@ -1,8 +1,8 @@
-//! A `postgres://` URL and the `PG*` variables, read as libpq reads them.
+//! A `postgres://` URL or a connection string, and the `PG*` variables, read as libpq reads them.
 //!
-//! The driver parses URLs too, but knows neither the variables nor most of the options for TLS.
+//! The driver parses those too, but knows neither the variables nor many of the options.
 
-use crate::database::Error;
+use crate::database::{Error, location};
 use percent_encoding::percent_decode_str;
 use std::collections::BTreeMap;
 
@@ -36,36 +36,29 @@ const VARIABLES: [(&str, &str); 25] = [
     ("service", "PGSERVICE"),
 ];
 
+/// The options that change nothing here. The farm always writes UTF-8 to the primary, does not use
+/// GSSAPI, and has no compression in TLS.
+const WITHOUT_EFFECT: [&str; 6] = [
+    "client_encoding",
+    "target_session_attrs",
+    "gssdelegation",
+    "gsslib",
+    "krbsrvname",
+    "sslcompression",
+];
+
 /// The options that nothing has taken yet, by their keywords.
 pub(super) struct Options(BTreeMap<String, String>);
 
 impl Options {
-    pub fn parse(url: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Options, Error> {
-        let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
-        let (login, rest) = match rest.split_once('@') {
-            Some((login, rest)) if !login.contains('?') || !login.contains('/') => (login, rest),
-            _ => ("", rest),
-        };
-        let ((user, password), (rest, query)) = (split(login, ':'), split(rest, '?'));
-        let (servers, dbname) = split(rest, '/');
-        let (hosts, ports): (Vec<_>, Vec<_>) = servers.split(',').map(host_and_port).unzip();
-        let (hosts, ports) = (hosts.join(","), ports.join(","));
-        let ports = if ports.bytes().all(|it| it == b',') { "" } else { &ports };
-        let parts = [
-            ("user", user),
-            ("password", password),
-            ("host", &*hosts),
-            ("port", ports),
-            ("dbname", dbname),
-        ];
-
+    pub fn parse(text: &str, variable: impl Fn(&str) -> Option<String>) -> Result<Options, Error> {
         let mut options = BTreeMap::new();
         for (keyword, name) in VARIABLES {
             options.extend(variable(name).map(|value| (keyword.into(), value)));
         }
-        let parameters = query.split_terminator('&').map(|it| split(it, '='));
-        for (keyword, value) in parts.into_iter().filter(|it| !it.1.is_empty()).chain(parameters) {
-            options.insert(decode(keyword)?, decode(value)?);
+        match location::is_postgres_url(text) {
+            true => options.extend(pairs_of_url(text)?),
+            false => options.extend(pairs_of_connection_string(text)?),
         }
         options.retain(|_, value| !value.is_empty());
         Ok(Options(options))
@@ -96,13 +89,76 @@ impl Options {
 
     /// Leaves the rest to the driver, which refuses any that it does not know.
     pub fn into_config(mut self) -> Result<tokio_postgres::Config, Error> {
-        self.0.entry("application_name".into()).or_insert("reprise-farm".into());
+        let name = self.take("fallback_application_name").unwrap_or("reprise-farm".into());
+        self.0.entry("application_name".into()).or_insert(name);
+        if let Some(count) = self.take("keepalives_count") {
+            self.0.insert("keepalives_retries".into(), count);
+        }
+        self.0.retain(|keyword, _| !WITHOUT_EFFECT.contains(&keyword.as_str()));
         let quoted = |value: &str| value.replace('\\', r"\\").replace('\'', r"\'");
         let pairs = self.0.iter().map(|(keyword, value)| format!("{keyword}='{}' ", quoted(value)));
         String::from_iter(pairs).parse().map_err(|error| {
             Error::Setup(format!("{}, in its URL or a PG variable", super::describe(&error)))
         })
     }
+}
+
+/// A later pair outweighs an earlier one.
+fn pairs_of_url(url: &str) -> Result<Vec<(String, String)>, Error> {
+    let rest = url.split_once("://").map_or(url, |(_, rest)| rest);
+    let (login, rest) = match rest.split_once('@') {
+        Some((login, rest)) if !login.contains('?') || !login.contains('/') => (login, rest),
+        _ => ("", rest),
+    };
+    let (user, password) = split(login, ':');
+    let (rest, query) = split(rest, '?');
+    let (servers, dbname) = split(rest, '/');
+    let (hosts, ports): (Vec<_>, Vec<_>) = servers.split(',').map(host_and_port).unzip();
+    let (hosts, ports) = (hosts.join(","), ports.join(","));
+    let ports = if ports.bytes().all(|byte| byte == b',') { "" } else { &ports };
+    let parts = [
+        ("user", user),
+        ("password", password),
+        ("host", &*hosts),
+        ("port", ports),
+        ("dbname", dbname),
+    ];
+    let parts = parts.into_iter().filter(|(_, value)| !value.is_empty());
+    let parameters = query.split_terminator('&').map(|parameter| match split(parameter, '=') {
+        // libpq takes this for the sake of JDBC's URLs.
+        ("ssl", "true") => ("sslmode", "require"),
+        pair => pair,
+    });
+    parts.chain(parameters).map(|(keyword, value)| Ok((decode(keyword)?, decode(value)?))).collect()
+}
+
+/// Reads `host=db password='a \' b'`. No error quotes the text, since it may hold a password.
+fn pairs_of_connection_string(text: &str) -> Result<Vec<(String, String)>, Error> {
+    let invalid = |why: &str| Error::Setup(format!("its connection string has {why}"));
+    let mut pairs = Vec::new();
+    let mut rest = text.trim_start();
+    while !rest.is_empty() {
+        let pair = rest.split_once('=').map(|(keyword, value)| (keyword.trim_end(), value));
+        let pair = pair.filter(|(keyword, _)| !keyword.contains(char::is_whitespace));
+        let (keyword, after) = pair.ok_or_else(|| invalid("a word with no `=` after it"))?;
+        let after = after.trim_start();
+        let is_quoted = after.starts_with('\'');
+        let mut characters = after[usize::from(is_quoted)..].chars();
+        let mut value = String::new();
+        loop {
+            match characters.next() {
+                Some('\\') => value.extend(characters.next()),
+                Some('\'') if is_quoted => break,
+                Some(space) if space.is_whitespace() && !is_quoted => break,
+                Some(character) => value.push(character),
+                None if is_quoted => return Err(invalid("a quotation that never ends")),
+                None => break,
+            }
+        }
+        pairs.push((keyword.into(), value));
+        rest = characters.as_str().trim_start();
+    }
+    Ok(pairs)
 }
 
 fn split(text: &str, at: char) -> (&str, &str) {
@@ -136,4 +192,15 @@ fn a_url_outweighs_the_variables_and_its_values_stay_whole() {
 
     let mut options = Options::parse("postgres://db/farm?user=ann@example", variable).unwrap();
     assert_eq!(options.take("user").unwrap(), "ann@example");
+}
+
+#[test]
+fn a_connection_string_is_read_as_its_url_is() {
+    let read = |text: &str| Options::parse(text, |_| None).map(|options| options.0);
+    let url = "postgres://ann:a%20'%20b@db:7/farm?options=-c%20x%3D1";
+    let pairs = r" user = ann password='a \' b' host=db port=7 dbname=farm options=-c\ x=1 ";
+    assert_eq!(read(pairs).unwrap(), read(url).unwrap());
+    for broken in ["password='secret", "host=db secret", "host=db secret port=7"] {
+        assert!(!read(broken).unwrap_err().to_string().contains("secret"), "{broken}");
+    }
 }
