@@ -1,21 +1,24 @@
-# Ctrl-C during a failover (partly open)
+# Ctrl-C during an outage left a campaign running
 
-**Found by** the outside check of the farm's promises, at 6796d50b, which called F19 broken on three database members.
+**Found by** the outside check of the farm's promises, on three database members.
 
-**How it showed.** After Ctrl-C, a hunt exited with "lost sight of" and no summary, while the database had no primary. At the check's end no campaign was running, so the farm had taken that cancellation.
+**How it showed.** After Ctrl-C, a hunt exited with "lost sight of" and no summary, while the database had no primary. Its campaign went on.
 
-**Cause.** After Ctrl-C a request is retried for only 5 s. Two cases repeat when a coordinator is killed, and the log does not say which request failed.
+**Cause.** After Ctrl-C a request was retried for only 5 s, and a failover takes about 25 s.
 
-| The farm goes | 9fe8da5a | 6796d50b |
-|---|---|---|
-| Before Ctrl-C | An error, and the campaign goes on | The same |
-| Once the campaign has stopped, while a worker is silent | The summary | An error |
+**Options.**
 
-The second came with [the fix of ffix-2](ffix-2-fixed-after-a-stopped-hunt.md), which waits for the workers' last results. An outage in that wait was an error, although the hunt had its copy.
+| Option | Outcome |
+|---|---|
+| Exit, and name the `farm cancel` to run | What it did. Nobody reads that in a CI job that has been cancelled. |
+| The coordinator keeps the cancellation until its database is back | Not built. It covers no outage of the coordinator or the network. |
+| The state directory keeps it for the next command | Not built. A CI job has no next command. |
+| **The hunt waits, as it does for any other request** | Chosen. A second Ctrl-C ends the wait. |
 
-**Fix.** Such an outage ends the wait. The copy stands and is not final, as when the wait runs out.
+A second signal counts only after a second has passed, since `timeout` and `cargo` send the first one twice.
 
-**What is left.** No command can stop a campaign on a farm that it cannot reach. It could only wait, and Ctrl-C would then not end it for up to half an hour. It exits with 2 and names the `farm cancel` to run.
-So it does if the farm goes between the cancellation and the first copy. The check may therefore call F19 broken again.
+**A second fault.** [The fix of ffix-2](ffix-2-fixed-after-a-stopped-hunt.md) waits for the workers' last results, and an outage in that wait was an error. It now ends the wait. The copy stands, and is not final.
 
-**Tests.** `a_stopped_hunt_gives_its_summary_though_the_farm_fails_while_it_waits_for_last_results`, and `known_issue_ctrl_c_stops_a_campaign_though_the_farm_is_out_of_reach`.
+**Cost.** In an outage, a hunt outlives one SIGINT or SIGTERM by up to half an hour. One that is killed still leaves its campaign running, as when its machine dies.
+
+**Tests.** The first three in `reprise/cli/tests/farm/stopping.rs`.

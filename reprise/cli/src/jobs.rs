@@ -37,12 +37,20 @@ impl Jobs {
 /// more than the first, since `timeout` and `cargo` send each twice.
 pub fn interrupted() -> Result<Arc<AtomicBool>> {
     static INTERRUPTED: OnceLock<Arc<AtomicBool>> = OnceLock::new();
-    let is_first = INTERRUPTED.get().is_none();
-    let interrupted = INTERRUPTED.get_or_init(Arc::default);
-    for signal in [SIGINT, SIGTERM].into_iter().filter(|_| is_first) {
-        signal_hook::flag::register(signal, Arc::clone(interrupted))?;
+    if let Some(flag) = INTERRUPTED.get() {
+        return Ok(Arc::clone(flag));
     }
-    Ok(interrupted.clone())
+    let flag = interrupted_from_now()?;
+    Ok(Arc::clone(INTERRUPTED.get_or_init(|| flag)))
+}
+
+/// A flag that only a later Ctrl-C sets.
+pub fn interrupted_from_now() -> Result<Arc<AtomicBool>> {
+    let flag = Arc::<AtomicBool>::default();
+    for signal in [SIGINT, SIGTERM] {
+        signal_hook::flag::register(signal, Arc::clone(&flag))?;
+    }
+    Ok(flag)
 }
 
 /// Has Ctrl-Z wait for a save to end, since a process that is paused in one holds up all others in

@@ -2,7 +2,7 @@
 
 use crate::Context;
 use crate::context::note_missing_build;
-use crate::jobs::{Jobs, interrupted};
+use crate::jobs::{Jobs, interrupted, interrupted_from_now};
 use crate::show::{note, spinner};
 use anyhow::{Context as _, Result, ensure};
 use indicatif::HumanDuration;
@@ -14,7 +14,7 @@ use reprise_driver::triage::FindingId;
 use reprise_farm::api::{Client, Compared, Ending, Error, Key, LoanTerms, Status, Submission};
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Seek;
@@ -49,6 +49,8 @@ pub struct Farm {
     /// It tries each coordinator once.
     pub client: Client,
     interrupted: OnceCell<Arc<AtomicBool>>,
+    /// Whether Ctrl-C asks for something that only the farm can do.
+    is_needed_to_stop: Cell<bool>,
     /// A file that exists if it has answered a command of this state directory.
     answered: Option<PathBuf>,
 }
@@ -56,7 +58,13 @@ pub struct Farm {
 impl Farm {
     pub fn new(url: &str, client: Client) -> Farm {
         let client = client.with_timeout(Duration::ZERO);
-        Farm { url: url.into(), client, interrupted: OnceCell::new(), answered: None }
+        Farm {
+            url: url.into(),
+            client,
+            interrupted: OnceCell::new(),
+            is_needed_to_stop: Cell::new(false),
+            answered: None,
+        }
     }
 
     /// Waits out an outage from the first request on, if the farm has answered this state directory
@@ -89,6 +97,11 @@ impl Farm {
         Ok(())
     }
 
+    /// While this is set, requests wait out an outage in spite of Ctrl-C, until it is pressed again.
+    pub fn set_needed_to_stop(&self, is_needed: bool) {
+        self.is_needed_to_stop.set(is_needed);
+    }
+
     /// Whether Ctrl-C has been caught.
     pub fn is_interrupted(&self) -> bool {
         self.interrupted.get().is_some_and(|flag| flag.load(Relaxed))
@@ -103,26 +116,40 @@ impl Farm {
     pub fn ask_or_tell<T>(
         &self,
         request: impl Fn(&Client) -> Result<T, Error>,
-        tell: impl FnOnce(String),
+        tell: impl Fn(String),
     ) -> Result<T, Error> {
-        let (began, mut tell) = (Instant::now(), Some(tell));
+        let began = Instant::now();
+        let mut has_told = false;
+        let mut interrupted_again: Option<Arc<AtomicBool>> = None;
         loop {
             let answer = request(&self.client);
             let Err(error @ Error::Unreachable(_)) = &answer else {
                 return answer.inspect(|_| self.remember_answer());
             };
-            let timeout = match (self.is_interrupted(), self.has_answered()) {
+            let is_stopping = self.is_interrupted() && self.is_needed_to_stop.get();
+            let timeout = match (self.is_interrupted() && !is_stopping, self.has_answered()) {
                 (true, _) => TIMEOUT_AFTER_CTRL_C,
                 (false, true) => TIMEOUT,
                 (false, false) => TIMEOUT_AT_FIRST,
             };
-            if began.elapsed() > timeout {
+            let is_given_up = interrupted_again.as_ref().is_some_and(|flag| flag.load(Relaxed));
+            if began.elapsed() > timeout || is_given_up {
                 return answer;
             }
-            if let Some(tell) = tell.take() {
+            if !std::mem::replace(&mut has_told, true) {
                 tell(format!("note: {error}; trying again for up to {}", HumanDuration(timeout)));
             }
             std::thread::sleep(RETRY_EVERY);
+            // Only after the pause, since `timeout` and `cargo` send the first signal twice.
+            if is_stopping && interrupted_again.is_none() {
+                let flag = interrupted_from_now().map_err(|why| Error::Setup(why.to_string()))?;
+                interrupted_again = Some(flag);
+                tell(
+                    "note: the campaign is stopped once the farm answers; press Ctrl-C again to \
+                      leave it as it is"
+                        .into(),
+                );
+            }
         }
     }
 

@@ -39,6 +39,7 @@ impl<'a> Follower<'a> {
     /// From now on, Ctrl-C does not end the process.
     pub fn new(cx: &'a Context, farm: &'a Farm, role: FollowerRole) -> Result<Follower<'a>> {
         farm.catch_ctrl_c()?;
+        farm.set_needed_to_stop(role == FollowerRole::Submitter);
         Ok(Follower { cx, farm, role, announced: Vec::new() })
     }
 
@@ -74,7 +75,9 @@ impl<'a> Follower<'a> {
             super::check_build(&status.build_id, &later.build_id)?;
             later.finished.then(|| copy(&later)).transpose()
         };
-        let (mut campaign, since) = (copy(status)?, Instant::now());
+        let mut campaign = copy(status)?;
+        self.farm.set_needed_to_stop(false);
+        let since = Instant::now();
         while campaign_status(status) == CampaignStatus::Stopped
             && state.origin(campaign.id).is_some_and(|it| !it.is_final())
             && since.elapsed() < LAST_RESULTS_WITHIN

@@ -30,6 +30,7 @@ mod sandbox;
 mod security;
 mod sequences;
 mod spool;
+mod stopping;
 mod troubles;
 #[path = "../driver/workdir.rs"]
 #[expect(dead_code, reason = "it also serves the driver's tests")]

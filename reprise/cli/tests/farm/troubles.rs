@@ -60,7 +60,7 @@ fn a_worker_whose_log_is_on_a_full_disk_works() {
 }
 
 /// Waits for a line on standard error that has these words.
-fn await_note(running: &mut Running, words: &str) -> String {
+pub fn await_note(running: &mut Running, words: &str) -> String {
     let errors = running.0.as_mut().unwrap().stderr.as_mut().unwrap();
     BufReader::new(errors).lines().map(Result::unwrap).find(|it| it.contains(words)).unwrap()
 }
@@ -272,11 +272,22 @@ fn hunt_with_a_late_failure(cluster: &Cluster) -> (Reply, Running) {
     (reply, worker)
 }
 
+/// A worker that is cut off looks like one that has died, and a hunt must end though machines die.
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_hunt_passes_though_a_worker_that_is_cut_off_has_a_failure() {
-    let (hunt, _) = hunt_with_a_late_failure(&Cluster::on_sqlite());
-    assert_ne!(hunt.json(0)["verdict"], "passed", "the hunt passed");
+fn a_silent_workers_seed_is_run_again_and_its_late_failure_takes_the_pass_back() {
+    let cluster = Cluster::on_sqlite();
+    let (hunt, _worker) = hunt_with_a_late_failure(&cluster);
+    let summary = hunt.json(0);
+    assert_eq!(summary["seeds_checked"], 1, "only the second run counts");
+    assert_eq!(summary["silent_leases"], 1);
+
+    let report = cluster.json(0, &format!("report {}", text(&summary["campaign"])));
+    assert_eq!(report["verdict"], "failed");
+    assert_eq!(report["findings"][0]["kind"], "nondeterminism");
+    let client = Client::new(&cluster.url, &cluster.token, None).unwrap();
+    let status = client.status("farm-1".parse().unwrap()).unwrap();
+    assert!(status.reopened && !status.passed);
+    cluster.json(0, "farm audit");
 }
 
 #[test]
