@@ -78,6 +78,13 @@ pub struct HitCount {
     pub total: u64,
 }
 
+impl HitCount {
+    /// Whether it happened in any run. It may have in short runs alone, and so in no seed.
+    pub fn is_hit(&self) -> bool {
+        self.total > 0
+    }
+}
+
 impl Report {
     /// Reads a campaign's results.
     pub fn read(state: &State, id: CampaignId) -> Result<Report, Error> {

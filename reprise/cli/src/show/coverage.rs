@@ -55,7 +55,7 @@ fn table(all: &[HitCount]) -> String {
 }
 
 fn never(all: &[HitCount]) -> Vec<&str> {
-    all.iter().filter(|hits| hits.total == 0).map(|hits| hits.name.as_str()).collect()
+    all.iter().filter(|hits| !hits.is_hit()).map(|hits| hits.name.as_str()).collect()
 }
 
 pub fn never_json(coverage: &Coverage) -> Value {

@@ -34,6 +34,51 @@ fn fetch(browser: &mut Browser, cluster: &Cluster, path: &str, token: &str) -> S
     text(&browser.eval(&script)).into()
 }
 
+fn assert_agrees_on_what_was_never_hit(browser: &mut Browser, summary: &serde_json::Value) {
+    let never = ["probes", "buggify_sites", "faults"].map(|it| list(&summary["never_fired"][it]));
+    let never: Vec<_> = never.into_iter().flatten().map(text).collect();
+    assert!(!never.is_empty());
+    assert_eq!(never.len() as u64, browser.count("#never li"));
+    assert!(never.iter().all(|name| browser.text("#never").contains(name)));
+}
+
+#[test]
+fn what_only_short_runs_have_hit_is_hit_on_the_dashboard_too() {
+    let (cluster, mut browser) = (Cluster::on_sqlite(), Browser::start());
+    let _worker = cluster.work("east");
+    let summary = cluster.json(0, "hunt --build CLEAN --guided --seeds 0..2");
+    browser.visit(&format!("{}/campaigns/{}", cluster.url, text(&summary["campaign"])));
+    sign_in(&mut browser, &cluster.token);
+    assert_agrees_on_what_was_never_hit(&mut browser, &summary);
+    assert!(browser.text("#faults").contains("only in short runs"));
+    browser.screenshot(PICTURES, "dashboard-short-runs");
+}
+
+#[test]
+fn a_branch_shows_no_count_of_findings_until_its_latest_build_has_been_run() {
+    let (cluster, mut browser) = (Cluster::on_sqlite(), Browser::start());
+    let status = || {
+        let mut status = cluster.workdir.command(&format!("farm status --farm {}", cluster.url));
+        let output = status.env("REPRISE_TOKEN", &cluster.token).output().unwrap();
+        String::from_utf8(output.stdout).unwrap()
+    };
+    cluster.json(0, "hunt --build CLEAN --follow --branch main --commit aaaaaaa --budget 1");
+    wait_until(|| status().contains("not tested yet"));
+    browser.visit(&cluster.url);
+    sign_in(&mut browser, &cluster.token);
+    assert_eq!(browser.text("#branches .badge"), "not tested yet");
+    browser.screenshot(PICTURES, "dashboard-untested");
+    let metrics = fetch(&mut browser, &cluster, "/metrics", &cluster.token);
+    assert!(!metrics.contains("findings_open{"), "{metrics}");
+
+    let _worker = cluster.work("east");
+    wait_until(|| status().contains("with 0 open findings after"));
+    wait_until(|| {
+        browser.visit(&cluster.url);
+        browser.count("#branches .badge") == 0
+    });
+}
+
 fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(cluster: Cluster) {
     let _worker = cluster.work("east");
     let summary = cluster.json(1, "hunt --build BUGGY --seeds 0..100");
@@ -58,10 +103,7 @@ fn a_reader_signs_in_and_follows_a_finding_to_its_diagram(cluster: Cluster) {
     sign_in(&mut browser, &cluster.token);
     assert!(browser.text("h1").starts_with(name));
     assert!(browser.text(".tiles").contains("100%"));
-    let never = ["probes", "buggify_sites", "faults"].map(|it| list(&summary["never_fired"][it]));
-    let never: Vec<_> = never.into_iter().flatten().map(text).collect();
-    assert!(!never.is_empty() && never.len() as u64 == browser.count("#never li"));
-    assert!(never.iter().all(|name| browser.text("#never").contains(name)));
+    assert_agrees_on_what_was_never_hit(&mut browser, &summary);
     assert_eq!(browser.text("#findings .badge"), "new");
     browser.screenshot(PICTURES, "dashboard-campaign");
     browser.follow("#findings a");

@@ -127,8 +127,17 @@ pub struct FollowedBranch {
     pub head: Option<Commit>,
     /// The standing hunt of that build, once it has begun.
     pub campaign: Option<FarmId>,
-    /// How many of its findings are open.
+    /// The seeds and short runs that its hunts have checked on that build.
+    pub runs: u64,
+    /// How many of its findings are open. Until there are `runs`, 0 says nothing of its head.
     pub findings_open: u64,
+}
+
+impl FollowedBranch {
+    /// How many of its findings are open, unless nothing is known either way.
+    pub fn findings_if_tested(&self) -> Option<u64> {
+        (self.runs > 0 || self.findings_open > 0).then_some(self.findings_open)
+    }
 }
 
 /// A question about a finding and another build than the one that showed it.

@@ -117,11 +117,16 @@ fn describe(registry: &mut Registry, farm: &Overview) {
     }
 
     let open = Family::<Labels<2>, Gauge>::default();
-    for it in &farm.branches {
-        let labels = [("system", it.system.clone()), ("branch", it.branch.clone())];
-        open.get_or_create(&labels).set(it.findings_open as i64);
+    let runs = Family::<Labels<2>, Gauge>::default();
+    for followed in &farm.branches {
+        let labels = [("system", followed.system.clone()), ("branch", followed.branch.clone())];
+        runs.get_or_create(&labels).set(followed.runs as i64);
+        if let Some(count) = followed.findings_if_tested() {
+            open.get_or_create(&labels).set(count as i64);
+        }
     }
-    registry.register("findings_open", "Open findings on each branch that is followed", open);
+    registry.register("findings_open", "Open findings on each followed branch, once tested", open);
+    registry.register("head_runs", "Runs on the latest build of each followed branch", runs);
 
     let leases = Family::<Labels<1>, Gauge>::default();
     for status in farm.campaigns.iter().filter(|status| !status.finished) {

@@ -6,10 +6,10 @@ use crate::dashboard::parts::{
     Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
     tile,
 };
-use crate::dashboard::words::span;
+use crate::dashboard::words::{runs, span};
 use maud::{Markup, html};
 use reprise_campaign::numbers::{abridged, counted, grouped, percent};
-use reprise_campaign::{Coverage, HitCount};
+use reprise_campaign::{Coverage, HitCount, Totals};
 
 /// One campaign's results so far, for the reader of this name.
 pub fn campaign(reader: &str, results: &Results, lines: Option<&Lines>) -> String {
@@ -43,8 +43,8 @@ pub fn campaign(reader: &str, results: &Results, lines: Option<&Lines>) -> Strin
         (also_ignored(results))
         (rechecks(results))
         @if let Some(lines) = lines { (super::lines::lines(lines)) }
-        @if results.totals.seeds_measured > 0 {
-            (never_hit(&coverage, results.totals.seeds_measured))
+        @if results.totals.seeds_measured + results.totals.guided.runs > 0 {
+            (never_hit(&coverage, &results.totals))
             div.columns.even {
                 (hits("probes", "Probes", &coverage.probes))
                 (hits("faults", "Faults", &[coverage.faults, coverage.buggify_sites].concat()))
@@ -55,7 +55,10 @@ pub fn campaign(reader: &str, results: &Results, lines: Option<&Lines>) -> Strin
 
 fn tiles(Results { status, totals, .. }: &Results) -> Markup {
     let alarm = |count: u64| if count > 0 { Tone::Bad } else { Tone::Plain };
-    let failing = percent(status.seeds_failed as f64 / status.seeds_checked.max(1) as f64);
+    let failing = match totals.guided.failed {
+        0 => percent(status.seeds_failed as f64 / status.seeds_checked.max(1) as f64),
+        short_runs => format!("with {}", counted(short_runs, "short run")),
+    };
     let time = format!("after {}", span(status.elapsed.as_secs()));
     let leases = format!("{} out", counted(status.leases as u64, "lease"));
     let shrunk = format!("{} shrunk", status.findings_shrunk);
@@ -108,14 +111,14 @@ fn rechecks(Results { status, findings, rechecks, .. }: &Results) -> Markup {
     html! { @if !rechecks.is_empty() { (card("rechecks", "Earlier findings", note, table)) } }
 }
 
-fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {
+fn never_hit(coverage: &Coverage, totals: &Totals) -> Markup {
     let kinds = [
         ("probe", &coverage.probes),
         ("buggify", &coverage.buggify_sites),
         ("fault", &coverage.faults),
     ];
     let never: Vec<_> = (kinds.iter())
-        .flat_map(|(kind, all)| all.iter().filter(|it| it.seeds == 0).map(move |it| (kind, it)))
+        .flat_map(|(kind, all)| all.iter().filter(|hits| !hits.is_hit()).map(move |it| (kind, it)))
         .collect();
     let list = html! {
         ul.chips.inside {
@@ -125,20 +128,20 @@ fn never_hit(coverage: &Coverage, seeds: u64) -> Markup {
         }
     };
     let none = || empty("Every probe, buggify site and kind of fault has been hit.");
-    let note = format!("in {}", counted(seeds, "seed"));
+    let note = format!("in {}", runs(totals.seeds_measured, totals.guided.runs));
     card("never", "Never hit", note, if never.is_empty() { none() } else { list })
 }
 
 fn hits(id: &str, title: &str, all: &[HitCount]) -> Markup {
-    let mut hit: Vec<_> = all.iter().filter(|hits| hits.seeds > 0).collect();
-    hit.sort_by_key(|hits| hits.seeds);
+    let mut hit: Vec<_> = all.iter().filter(|hits| hits.is_hit()).collect();
+    hit.sort_by_key(|hits| (hits.seeds, hits.total));
     let table = html! {
         table {
             tr { th { "Name" } th.number { "Times" } th { "Share of seeds" } }
             @for it in &hit { tr {
                 td.wide title=[&it.location] { (it.name) }
                 td.number { (abridged(it.total)) }
-                td { (meter(Tone::Busy, it.share)) }
+                td { @if it.seeds > 0 { (meter(Tone::Busy, it.share)) } @else { span.soft { "only in short runs" } } }
             } }
         }
     };

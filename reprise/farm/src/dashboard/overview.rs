@@ -93,7 +93,7 @@ fn shares(farm: &Overview) -> Markup {
 
 fn branches(farm: &Overview) -> Markup {
     let table = html! { table {
-        tr { th { "Branch" } th { "System" } th { "Followed by" } th { "Latest build" } th { "Standing hunt" } th.number { "Open findings" } }
+        tr { th { "Branch" } th { "System" } th { "Followed by" } th { "Latest build" } th { "Standing hunt" } th.number { "Runs on that build" } th.number { "Open findings" } }
         @for it in &farm.branches { tr {
             @let (system, branch) = (it.system.clone(), it.branch.clone());
             @let open = Filter { system, branch, state: "open".into(), ..Filter::default() };
@@ -102,7 +102,13 @@ fn branches(farm: &Overview) -> Markup {
             td.name { (it.owner) }
             td { @if let Some(head) = &it.head { code { (head) } } }
             td { @if let Some(id) = it.campaign { a href=(campaign_address(id)) { (id) } } }
-            td.number { a href={ "/findings?" (open.to_query()) } { (grouped(it.findings_open)) } }
+            td.number { (grouped(it.runs)) }
+            td.number {
+                @match it.findings_if_tested() {
+                    Some(count) => a href={ "/findings?" (open.to_query()) } { (grouped(count)) },
+                    None => (badge(Tone::Warn, "not tested yet")),
+                }
+            }
         } }
     } };
     html! { @if !farm.branches.is_empty() { (card("branches", "Branches", "hunted on idle cores", table)) } }

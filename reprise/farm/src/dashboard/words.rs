@@ -1,6 +1,6 @@
 //! Times and rates, written to be taken in at a glance.
 
-use reprise_campaign::numbers::grouped;
+use reprise_campaign::numbers::{counted, grouped};
 
 /// A length of time, in its two largest units at most.
 pub fn span(seconds: u64) -> String {
@@ -25,5 +25,13 @@ pub fn rate(each_second: f64) -> String {
         0.0 => "0".into(),
         ..100.0 => format!("{each_second:.1}"),
         _ => grouped(each_second.round() as u64),
+    }
+}
+
+/// How much has been run.
+pub fn runs(seeds: u64, short_runs: u64) -> String {
+    match short_runs {
+        0 => counted(seeds, "seed"),
+        _ => format!("{} and {}", counted(seeds, "seed"), counted(short_runs, "short run")),
     }
 }

@@ -45,9 +45,15 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     }
     for it in &overview.branches {
         let head = it.head.as_ref().map_or(String::new(), |head| format!(" at {head}"));
-        let open = counted(it.findings_open, "open finding");
+        let standing = match it.findings_if_tested() {
+            Some(open) => {
+                let runs = counted(it.runs, "run");
+                format!("with {} after {runs} there", counted(open, "open finding"))
+            }
+            None => "not tested yet".into(),
+        };
         text += &format!(
-            "  {:13}{}{head} of {}, with {open}\n",
+            "  {:13}{}{head} of {}, {standing}\n",
             style("following").dim(),
             it.branch,
             it.system

@@ -114,8 +114,11 @@ pub(in crate::database) fn followed(sql: &mut Sql) -> Result<Vec<FollowedBranch>
     let query =
         "SELECT count(*) FROM tracked_findings WHERE branch = $1 AND system = $2 AND closed = 0";
     let all = Branch::all(sql)?;
-    let view = |Branch { system, name, model, head, .. }| {
+    let view = |branch: Branch| {
+        let runs = branch.runs_on_head(sql)?;
+        let Branch { system, name, model, head, .. } = branch;
         Ok(FollowedBranch {
+            runs,
             findings_open: sql.one(query, values![&*name, &*system])?,
             system,
             branch: name,
@@ -158,6 +161,18 @@ impl Branch {
             }
         };
         Ok(Some(Head { commit, build, campaign, since, standing }))
+    }
+
+    /// Only the branch's own hunts count, since only their findings are the branch's.
+    fn runs_on_head(&self, sql: &mut Sql) -> Result<u64, Error> {
+        let Some(Head { build: Some(build), .. }) = &self.head else { return Ok(0) };
+        let query = "SELECT state FROM campaigns JOIN progress ON campaign = id
+                     WHERE build = $1 AND branch = $2";
+        let hunts = sql.rows::<Json<Progress>>(query, values![build.as_str(), &*self.name])?;
+        let runs = |Json(hunt): &Json<Progress>| {
+            hunt.guided_runs + if hunt.goal.checks_seeds() { hunt.seeds_checked } else { 0 }
+        };
+        Ok(hunts.iter().map(runs).sum())
     }
 
     pub fn commits(&self) -> Commits<'_> {
