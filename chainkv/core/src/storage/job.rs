@@ -12,7 +12,6 @@ use core::any::Any;
 use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
 /// The result of a background job or an IO task.
-#[expect(clippy::large_enum_variant, reason = "it is only ever held in a box of its own")]
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
