@@ -3,7 +3,7 @@
 Found by guided hunts of the clean store. 9fe8da5a has it too.
 
 ## How it showed
-No chain formed after all five had crashed, and `status` named no wait. [The plan](../real-bugs/no-whole-chain-forms.plan.json) has a forced recovery, but crashes alone will do.
+No chain formed after all five had crashed, and `status` named no wait. The plan has a forced recovery, but crashes alone will do.
 
 ## Cause
 A member restarted between its report and its confirmation, which only the same process may give. The proposer needed it, and gives up only after 2 s without progress.

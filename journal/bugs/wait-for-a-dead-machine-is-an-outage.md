@@ -3,7 +3,7 @@
 Found by hunts of the clean store. 9fe8da5a has it too. It was a false alarm of the store's `availability` check.
 
 ## How it showed
-"Writes stop though a quorum is well", for over 17 s, in [this plan](../real-bugs/writes-stop-beside-a-quorum.plan.json). It shrinks to three crashes, and a spare for one of the crashed machines.
+"Writes stop though a quorum is well", for over 17 s. The plan shrinks to three crashes, and a spare for one of the crashed machines.
 
 ## Cause
 Two voters were left, and the spare had never served. All five nodes named the wait `replaced_process`, as [the protocol](../../docs/chainkv/protocol.md#what-is-promised) says they must.

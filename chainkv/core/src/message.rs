@@ -24,9 +24,9 @@ pub const WIRE_VERSION: u8 = 12;
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Message {
-    /// Sent periodically to every node. It guides decisions about liveness. It has the sender's seat
-    /// if that hears under three voters.
-    Heartbeat { status: Status, seat: Option<Seat> },
+    /// Sent periodically to every node. It guides decisions about liveness. If the sender hears under
+    /// three voters, it adds all else that it judges a quorum by, so that all nodes judge alike.
+    Heartbeat { status: Status, seat: Option<Seat>, processes: Option<Box<Processes>> },
 
     /// Gateway to head: please append this. The gateway will wait this much longer for the answer.
     /// It is urgent if it is a registration, or a client whose commands keep timing out depends on it.
@@ -101,7 +101,7 @@ pub enum Message {
 }
 
 layout!(enum Message {
-    0: Heartbeat { status, seat },
+    0: Heartbeat { status, seat, processes },
     1: Submit { entry, time_left_ms, is_urgent },
     2: Append { epoch, after, entries },
     3: Ack { epoch, index },

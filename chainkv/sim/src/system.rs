@@ -288,7 +288,7 @@ impl System for ChainKv {
             Observation::Sent { from, to, bytes } => {
                 let operator = &mut self.workload.operator;
                 if operator.reads_heartbeats(&self.checks.chains, world.now())
-                    && let Some(Message::Heartbeat { status, seat }) = Message::decode(bytes)
+                    && let Some(Message::Heartbeat { status, seat, .. }) = Message::decode(bytes)
                 {
                     operator.waits.heard(from, Some((status, seat)));
                 }

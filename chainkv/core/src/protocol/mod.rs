@@ -135,9 +135,9 @@ impl Protocol {
         message: Message,
     ) -> Result<(), StorageError> {
         match message {
-            Message::Heartbeat { status, seat } => {
+            Message::Heartbeat { status, seat, processes } => {
                 self.on_heartbeat(io, from, status)?;
-                self.hear_seat(from, &status, seat);
+                self.hear_seat(from, &status, seat, processes.as_deref());
             }
             Message::Submit { entry, time_left_ms, is_urgent } => {
                 self.on_submit(io, entry, Span::millis(time_left_ms.into()), is_urgent)
@@ -564,8 +564,10 @@ impl Protocol {
         let now = io.host.now();
         let status = self.status(now);
         let nodes = self.health.peers.reachable(now).chain([(self.me.node, &status)]);
-        let seat = (!has_three_voters(nodes, &self.processes)).then(|| self.seat.get().clone());
-        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat });
+        let lacks_voters = !has_three_voters(nodes, &self.processes);
+        let seat = lacks_voters.then(|| self.seat.get().clone());
+        let processes = lacks_voters.then(|| self.processes.clone().into());
+        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat, processes });
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {

@@ -79,7 +79,7 @@ impl Availability {
     pub fn heartbeat(&mut self, chains: &Chains, from: NodeId, bytes: &[u8]) {
         let may_wait = chains.has_old_disk() || chains.has_had_spare;
         match may_wait.then(|| Message::decode(bytes)).flatten() {
-            Some(Message::Heartbeat { status, seat }) => {
+            Some(Message::Heartbeat { status, seat, .. }) => {
                 self.waits.heard(from, Some((status, seat)))
             }
             _ => self.waits.heard(from, None),

@@ -13,7 +13,7 @@ use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, PROPOSAL_TIMEOUT, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
-use crate::{BootId, CheckEvent, NODES, Position, Seat, Slowness, Status};
+use crate::{BootId, CheckEvent, NODES, Position, Processes, Seat, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
 use proposer::{Phase, Proposal};
@@ -363,9 +363,19 @@ impl Protocol {
         self.is_latest_process(node, *boot).then_some(seat)
     }
 
-    pub(super) fn hear_seat(&mut self, from: NodeId, status: &Status, seat: Option<Seat>) {
-        if self.is_latest_process(from, status.boot) {
-            self.reconfiguration.heard_seats[from.index()] = seat.map(|seat| (status.boot, seat));
+    pub(super) fn hear_seat(
+        &mut self,
+        from: NodeId,
+        status: &Status,
+        seat: Option<Seat>,
+        processes: Option<&Processes>,
+    ) {
+        if status.lineage.id != self.lineage().id || !self.is_latest_process(from, status.boot) {
+            return;
+        }
+        self.reconfiguration.heard_seats[from.index()] = seat.map(|seat| (status.boot, seat));
+        if let Some(processes) = processes {
+            self.processes.merge(processes);
         }
     }
 
