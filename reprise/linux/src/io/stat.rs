@@ -243,13 +243,14 @@ impl Kernel {
     }
 
     pub fn statx(&mut self, directory: i32, pointer: u64, flags: i32, out: u64) -> Answer {
-        const ALL_FIELDS: u64 = 0xfff;
+        // As on a file system that keeps no times of birth. The time of the last change is none.
+        const BASIC_FIELDS: u64 = 0x7ff;
         let Status { device, inode, mode, size, room, modified, links, .. } =
             self.status(directory, pointer, flags)?;
         let (mut record, blocks) = ([0u64; 32], room.next_multiple_of(BLOCK_BYTES) / 512);
         let [user, group] = self.owners();
         let start = [
-            BLOCK_BYTES << 32 | ALL_FIELDS,
+            BLOCK_BYTES << 32 | BASIC_FIELDS,
             0,
             user << 32 | links,
             u64::from(mode) << 32 | group,
@@ -259,6 +260,7 @@ impl Kernel {
         ];
         record[..7].copy_from_slice(&start);
         record[8..16].copy_from_slice([timespec(modified); 4].as_flattened());
+        record[10..12].fill(0);
         record[17] = device << 32;
         self.memory().write(out, record)?;
         Ok(0)
