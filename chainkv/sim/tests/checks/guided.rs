@@ -1,9 +1,21 @@
 //! The guided search's signals, on the store.
 
 use chainkv_sim::ChainKv;
-use reprise::plan::{Plan, SearchStep, Seed};
-use reprise::{Attempt, Profile, Search};
+use reprise::plan::{GuidedRun, Plan, SearchStep, Seed};
+use reprise::{Attempt, Profile, Search, System, catalog};
 use std::collections::BTreeSet;
+
+/// Whether the run failed with a declared bug's symptom, and reached all of that bug's probes.
+fn is_declared(run: &GuidedRun) -> bool {
+    let probes = catalog::<ChainKv>().probes;
+    let has_reached = |name: &String| {
+        probes.iter().zip(&run.probe_hits).any(|(probe, &hits)| probe.name == *name && hits > 0)
+    };
+    ChainKv::known_bugs().iter().any(|bug| {
+        let has_symptom = |own: &String| run.violation.iter().any(|it| it.symptom == *own);
+        bug.symptoms().any(has_symptom) && bug.probes.iter().all(has_reached)
+    })
+}
 
 /// The first plans of a search that could be mutations.
 fn steered_by(signals: &str) -> Vec<Plan> {
@@ -16,7 +28,8 @@ fn steered_by(signals: &str) -> Vec<Plan> {
             match search.run::<ChainKv>(prepared, &mut ()).unwrap() {
                 Attempt::Again(again) => prepared = *again,
                 Attempt::Finished(run) => {
-                    break assert_eq!(run.violation, None, "{}", plan.to_json());
+                    let violation = run.violation.as_ref().filter(|_| !is_declared(&run));
+                    break assert_eq!(violation, None, "{}", plan.to_json());
                 }
             }
         }

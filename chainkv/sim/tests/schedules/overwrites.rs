@@ -10,6 +10,8 @@ use std::sync::Arc;
 const MANY: usize = 60;
 const ORIGINAL: usize = 4;
 
+type Fault = fn(&mut Lab);
+
 fn fill(lab: &mut Lab, machine: usize, fillers: usize) {
     (0..fillers).for_each(|_| lab.set(machine, "filler", &"v".repeat(300)));
 }
@@ -87,7 +89,7 @@ const LENGTHS: [(usize, usize); 6] = [(0, 0), (0, 60), (60, 0), (60, 30), (60, 6
 
 #[test]
 fn an_original_keeps_its_write_whatever_else_fails_as_it_returns() {
-    let faults: [(&str, fn(&mut Lab)); 7] = [
+    let faults: [(&str, Fault); 7] = [
         ("nothing", |_| {}),
         ("two pause", |lab| lab.pause(&[1, 2])),
         ("three pause and one restarts", |lab| {
