@@ -31,7 +31,7 @@ pub struct BackupArguments {
     // was not measured. See journal/bugs/operator-6-incomplete-backup.md.
     #[arg(long)]
     salvage: bool,
-    /// How long to wait for a chain to answer, and then for each step of catching up
+    /// How long to wait for a chain to answer. A silent source then gets a third of that
     #[arg(long, value_name = "SECONDS", default_value_t = 20, conflicts_with = "salvage")]
     wait: u32,
 }
@@ -145,7 +145,7 @@ pub fn restore(arguments: &RestoreArguments) -> Result<ExitCode> {
     let data = Arc::new(Directory::lock(&setup.directory).context("stop the node first")?);
     let restored = if chainkv_core::is_backup(&source)? && is_old(&source)? {
         let old = OldReplica::read(&source).map_err(BackupError::from);
-        old.and_then(|old| old.convert(data, &config, arguments.salvage, &mut random))
+        old.and_then(|old| old.convert(&[], data, &config, arguments.salvage, &mut random))
     } else {
         chainkv_core::restore(&source, data, &config, arguments.salvage)
     };
@@ -175,7 +175,8 @@ fn advise(error: BackupError) -> anyhow::Error {
              If the cluster is lost, --salvage saves what this directory holds"
         }
         BackupError::Incomplete => {
-            "See `chainkv status`, and run this again, perhaps with a longer --wait"
+            "A node with no room for a checkpoint sends nothing, so check the disks' free space. \
+             See `chainkv status`, and run this again, perhaps with a longer --wait"
         }
         BackupError::Blank => {
             "Start the node, wait until `chainkv status` exits with 0, stop it, and try again"
