@@ -140,6 +140,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 
 ## The farm
 
+- [Where a hunt's time goes on a thousand workers](where-the-time-goes.md)
 - [One writer at a time, and what a late report is worth](farm-record.md)
 - [A coordinator under 2,000 failing workers](farm-under-load.md)
 - [Getting ready for a thousand workers](a-thousand-workers.md), and a lock that a network filled

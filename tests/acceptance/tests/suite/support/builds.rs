@@ -70,7 +70,9 @@ fn shared() -> String {
 /// Compiles the programs, once in a run of the suite, whose tests may each be a process. An earlier
 /// run's builds may be of other source, so they go. What Cargo has compiled for them stays.
 pub fn prepare_run() {
-    let run = std::env::var("NEXTEST_RUN_ID").unwrap_or_else(|_| std::process::id().to_string());
+    // `scripts/test` makes the builds ahead of the suite, and gives both one name.
+    let named = std::env::var("ACCEPTANCE_RUN").or_else(|_| std::env::var("NEXTEST_RUN_ID"));
+    let run = named.unwrap_or_else(|_| std::process::id().to_string());
     let record = format!("{}.run", shared());
     let lock = fs::File::options().create(true).append(true).open(&record).unwrap();
     lock.lock().unwrap();
