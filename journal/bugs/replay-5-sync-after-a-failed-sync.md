@@ -15,4 +15,4 @@ The drive remembers which handles of the flat directory have had a sync fail, in
 `a_handle_whose_sync_has_failed_fails_every_later_one` in `reprise/sim/tests/sim/real_host.rs`. `after_a_failed_sync_the_cache_shows_bytes_that_only_rewriting_can_save` now rewrites through a second handle.
 
 ## Cost, and what is left
-None.
+No cost. This fix [missed background syncs and other open handles](failed-sync-spares-open-handles.md).

@@ -33,4 +33,4 @@ a minute to be stopped, and longer under an emulator. The limit is less than 5 s
 **Review.** A handler that uses `ring`, `blake3`, `sha2`, `zstd`, `crc32fast`, thread-local variables and unwinding had the same trace counted as uncounted, also in a farm's sandbox, and passed under qemu.
 Of eleven endless loops, nine were a `spin` after 6 to 53 s of CPU. The other two are review-210. An honest recursion of two seconds was a `spin` too, which is review-211.
 
-**Since then.** No verdict goes by CPU time, for executables or for handlers: see [hangs by evidence](../hangs-by-evidence.md).
+**Since then.** No verdict goes by CPU time, for executables or for handlers: see [hangs by evidence](../hangs-by-evidence.md). Nor does [the search for the loop](kt-60-spin-named-by-time.md).

@@ -172,6 +172,19 @@ fn memory_that_the_machine_refuses_is_no_bug() {
 }
 
 #[test]
+fn a_spin_has_one_name_on_every_machine_though_its_inner_loop_ends_soon_after_the_limit() {
+    for (switch, name) in
+        [("spin_after_pauses", Some("spin_after_pauses")), ("pause_too_often", None)]
+    {
+        let symptom = |mut runner| failure_of(&mut runner, switch).unwrap().symptom;
+        let here = symptom(runner(&ANSWERED));
+        assert_eq!(symptom(runner(&ANSWERED).under("qemu-x86_64")), here);
+        let (_, place) = here.split_once("ran on without returning").expect(&here);
+        assert_eq!(place.split_whitespace().nth(1), name);
+    }
+}
+
+#[test]
 fn a_lazy_table_does_not_change_the_order_of_later_hash_maps() {
     let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_table");
     assert_eq!(failure, None, "a constant table is called a leak");

@@ -90,7 +90,7 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
 
     let mut frames = [0; FRAMES_MAX];
     let (frames, looping) = match &found {
-        Some(found) => (found.callers(), found.instructions()),
+        Some(found) => found.callers_and_loop(),
         None => (sys::walk_stack(&mut frames), &[][..]),
     };
     output::with_tail(|output| {

@@ -4,7 +4,7 @@
 //! CPU time gives no verdict. It decides when a handler's work is [counted](super::counting), and
 //! when to give up on a run, which is then unsupported.
 
-use crate::build::counting::{SPEEDUP_MAX, WORK_PER_MS};
+use crate::build::counting::{SEARCH_SHARE, SPEEDUP_MAX, WORK_PER_MS};
 use crate::build::crash_report::{armed, die, die_spinning};
 use crate::build::sys::{self, Thread};
 use reprise_plan::protocol::{Cause, Counting, Limits, Precedent};
@@ -21,8 +21,7 @@ const INTERRUPTS_MAX: u32 = 50;
 const MARGIN_IN_TIME: u64 = 10;
 /// A program that has been stopped for computing too long gets this long to report that.
 const REPORTING_MICROS: u64 = 2_000_000;
-/// The search for the loop takes the limit divided by this, besides at most so long for each of its steps.
-const SEARCH_SHARE: u64 = 5;
+/// The search for the loop gets at most this much more time for each of its steps.
 const STEP_MICROS_MAX: u64 = 100;
 
 static PROGRESS: AtomicU64 = AtomicU64::new(0);
@@ -48,6 +47,7 @@ static EVENT: AtomicU64 = AtomicU64::new(0);
 pub fn note_progress() {
     // The search has changed the stack, so the run cannot go on.
     if sys::is_searching_for_loop() {
+        sys::note_handler_returned();
         die_spinning();
     }
     PROGRESS.store(progress() + 1, Relaxed);
@@ -194,9 +194,9 @@ pub fn watch(thread: &Thread, socket: &File) -> ! {
 
         let (allowed, gives_up) = allowed_micros();
         let limit_micros = HANDLER_CPU_MS.load(Relaxed).saturating_mul(1_000);
-        // The count begins the search by itself.
+        // The count begins and ends a search by itself, so there this is only a backstop.
         if sys::is_searching_for_loop() {
-            silence.search_left.get_or_insert(limit_micros / SEARCH_SHARE);
+            silence.search_left.get_or_insert(EVENT_MICROS_MAX.load(Relaxed));
         }
         if let Some(left) = &mut silence.search_left
             && (used > 0 || silence.interrupts > 0)

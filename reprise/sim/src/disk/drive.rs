@@ -15,6 +15,7 @@ use crate::limits::Limit;
 use crate::luck::{Draws, Latency, mix};
 use reprise_host::DiskError;
 use reprise_plan::Effect;
+use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::ops::Range;
 
@@ -32,9 +33,10 @@ pub(crate) struct Drive {
     pub first_dead_wait: Option<u64>,
     /// When the latest change or sync was done.
     pub last_change: u64,
-    /// How many handles that remember a failed sync the process has opened, and those that have had one.
+    /// How many handles that remember a failed sync the process has opened.
     pub(super) handles_opened: u32,
-    failed_handles: Vec<NonZeroU32>,
+    /// How many it had opened when each file's sync last failed.
+    opened_at_failure: BTreeMap<Ino, u32>,
     pub device_faults: DeviceFaults,
     pub instructions: Instructions,
     pub report: Report,
@@ -119,7 +121,8 @@ pub(crate) struct SyncPoint {
     pub(super) ino: Ino,
     pub(super) changes: u64,
     pub(super) pages: Pages,
-    /// Its handle's number, if that fails every sync after one has failed, as those of the real host do.
+    /// Its handle's number, if that fails for good once any sync of its file fails while it is open.
+    /// Those of the real host do: Linux tells each open handle, and each remembers.
     pub(super) handle: Option<NonZeroU32>,
 }
 
@@ -270,13 +273,14 @@ impl Drive {
 
     /// Ends a sync, and lets go of the handle that it held.
     pub fn finish_sync(&mut self, point: SyncPoint) -> Result<(), DiskError> {
-        if point.handle.is_some_and(|handle| self.failed_handles.contains(&handle)) {
+        let last_failed = self.opened_at_failure.get(&point.ino);
+        if point.handle.zip(last_failed).is_some_and(|(handle, &last)| handle.get() <= last) {
             self.view().close(point.ino);
             return Err(sync_error());
         }
         let failure = if self.is_cut() { None } else { self.device_faults.failing_sync.take() };
         self.report.effects.extend(failure.map(|fault| (fault, "a sync failed")));
-        self.failed_handles.extend(failure.and(point.handle));
+        self.opened_at_failure.extend(failure.map(|_| (point.ino, self.handles_opened)));
         let keeps_name = self.device_faults.sync_keeps_name;
         let files = self.view();
         let is_this = |it: &SyncPoint| {

@@ -470,7 +470,8 @@ impl File for Handle {
         if mount.asking.load(Relaxed) {
             let point = self.sync_point(&mut mount.drive());
             let [first, end] = point.pages.0.map(u64::from);
-            let words = [point.ino as u64, point.changes, first, end];
+            let handle = point.handle.map_or(0, NonZeroU32::get);
+            let words = [point.ino as u64, point.changes, first, end, handle.into()];
             mount.answer.iter().zip(words).for_each(|(cell, word)| cell.store(word, Relaxed));
             mount.asking.store(false, Relaxed);
             return Ok(());

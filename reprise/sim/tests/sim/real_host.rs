@@ -104,7 +104,55 @@ fn names_that_a_real_directory_refuses_are_refused() {
 fn a_handle_whose_sync_has_failed_fails_every_later_one() {
     let failure = json!([{ "at": "50ms", "target": "all", "do": "sync_failure" }]);
     let story = tell::<Worker<RETRIES>>(&plan(failure));
-    assert_eq!(story.said(0, "synced")[0].1, "[false, false, true]");
+    assert_eq!(story.said(0, "synced")[0].1, "[false, false, false]");
+}
+
+/// Syncs a file twice through one handle, then through another that was open, and then through a
+/// new one. Last it syncs another file.
+struct Retrier<const IN_BACKGROUND: bool>([Arc<dyn File>; 3]);
+
+impl<const IN_BACKGROUND: bool> Toy for Retrier<IN_BACKGROUND> {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Self> {
+        let files = ["log", "log", "other"].map(|name| host.disk().open_or_create(name).unwrap());
+        files[0].write(0, b"x").unwrap();
+        host.set_timer(TimerId(0), ms(100));
+        Some(Retrier(files))
+    }
+}
+
+impl<const IN_BACKGROUND: bool> Node for Retrier<IN_BACKGROUND> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let token = if let Event::Synced { token, result } = event {
+            say!(host, "synced {}", result.is_ok());
+            token + 1
+        } else {
+            0
+        };
+        let [first, spare, other] = self.0.clone();
+        let file = match token {
+            0 | 1 => first,
+            2 => spare,
+            3 => host.disk().open("log").unwrap(),
+            4 => other,
+            _ => return,
+        };
+        if IN_BACKGROUND {
+            host.sync(&file, token);
+        } else {
+            self.handle(host, Event::Synced { token, result: file.sync() });
+        }
+    }
+}
+
+fn retries<const IN_BACKGROUND: bool>() -> Vec<bool> {
+    let failure = json!([{ "at": "50ms", "target": "all", "do": "sync_failure" }]);
+    let story = tell::<Retrier<IN_BACKGROUND>>(&plan(failure));
+    story.said(0, "synced").iter().map(|it| it.1 == "true").collect()
+}
+
+#[test]
+fn a_failed_sync_fails_every_handle_that_had_the_file_open() {
+    assert_eq!([retries::<false>(), retries::<true>()], [[false, false, false, true, true]; 2]);
 }
 
 #[test]

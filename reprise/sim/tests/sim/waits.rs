@@ -225,6 +225,18 @@ fn a_kill_that_names_its_node_seldom_starts_the_run_again_for_a_brief_job() {
     assert!(restarts <= 5 && cut_short >= 15, "{restarts} restarts, and {cut_short} cut short");
 }
 
+#[test]
+#[should_panic(expected = "the run is made again for each kill")]
+fn known_issue_many_kills_inside_waits_multiply_the_cost_of_a_run() {
+    let slow = json!({ "disk_slow": { "by": "20ms" } });
+    let mut faults = vec![json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow })];
+    faults.extend((1..=8).map(|it| {
+        json!({ "at": format!("{}ms", it * 450), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
+    }));
+    let restarts = tell::<Appender>(&plan(json!(faults))).restarts;
+    assert!(restarts < 4, "the run is made again for each kill: {restarts} times");
+}
+
 fn slow_by_two_seconds() -> Value {
     json!({ "disk_slow": { "by": "2s" } })
 }

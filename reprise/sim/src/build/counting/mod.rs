@@ -17,3 +17,5 @@ pub const WORK_PER_MS: u64 = 8_000_000;
 /// No machine does so many times that. So a handler that returns within the limit divided by this
 /// needs no counting.
 pub const SPEEDUP_MAX: u64 = 16;
+/// The search for the loop takes the limit divided by this.
+pub const SEARCH_SHARE: u64 = 5;

@@ -1,6 +1,6 @@
 //! Runs this thread from the [`Translator`]'s copies of its code, until its work reaches a limit.
 
-use crate::build::counting::{DIRECT_TRAP, INDIRECT_TRAP, Translator, Variables};
+use crate::build::counting::{DIRECT_TRAP, INDIRECT_TRAP, SEARCH_SHARE, Translator, Variables};
 use libc::{REG_RAX, REG_RCX, REG_RIP, greg_t};
 use std::cell::RefCell;
 use std::sync::atomic::AtomicI64;
@@ -49,6 +49,23 @@ pub fn count_from_zero() {
     COUNTER.store(-LIMIT.load(Relaxed), Relaxed);
 }
 
+/// Leaves only the work that the search for a loop may take.
+pub(super) fn count_search() {
+    COUNTER.store(-LIMIT.load(Relaxed) / SEARCH_SHARE.cast_signed(), Relaxed);
+}
+
+/// Sends a thread that a signal has interrupted in its own code back to the copies, if it has any.
+pub(super) fn return_to_copies(registers: &mut [greg_t]) {
+    let at = &mut registers[REG_RIP as usize];
+    let block = TRANSLATOR.with_borrow_mut(|it| it.as_mut()?.block(*at as u64, &read));
+    *at = block.map_or(*at, u64::cast_signed);
+}
+
+fn read(address: u64) -> u8 {
+    // SAFETY: this reads only code that the thread is about to run, or that lies on a path on from that.
+    unsafe { (address as *const u8).read_volatile() }
+}
+
 /// Whether work is being counted, and only a sixteenth of the limit is left.
 pub fn is_short_of_work() -> bool {
     let limit = LIMIT.load(Relaxed);
@@ -93,9 +110,6 @@ pub(super) fn use_up_limit(at: u64) -> bool {
 pub(super) fn on_trap(registers: &mut [greg_t]) -> Trap {
     TRANSLATOR.with_borrow_mut(|translator| {
         let Some(translator) = translator else { return Trap::Foreign };
-        // SAFETY: this reads only code that the thread is about to run, or that lies on a path on
-        // from that.
-        let read = |address: u64| unsafe { (address as *const u8).read_volatile() };
         let [rip, rax, rcx] = [REG_RIP, REG_RAX, REG_RCX].map(|name| name as usize);
         let at = registers[rip] as u64;
         let target = match translator.offset(at).map(|_| read(at)) {

@@ -17,6 +17,7 @@ const INSTRUCTION_BYTES_MAX: u64 = 15;
 const TRAP_FLAG: greg_t = 0x100;
 
 static IS_SEARCHING: AtomicBool = AtomicBool::new(false);
+static HAS_HANDLER_RETURNED: AtomicBool = AtomicBool::new(false);
 static NEW_STEPS: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
@@ -76,6 +77,16 @@ pub fn is_searching_for_loop() -> bool {
     IS_SEARCHING.load(Relaxed)
 }
 
+/// Whether a search lets the thread run on from these registers, and does not step through it.
+pub(super) fn awaits_return(registers: &[greg_t]) -> bool {
+    is_searching_for_loop() && registers[REG_EFL as usize] & TRAP_FLAG == 0
+}
+
+/// The search then names no function, since the only loop that is left is the simulator's own.
+pub fn note_handler_returned() {
+    HAS_HANDLER_RETURNED.store(true, Relaxed);
+}
+
 /// How many steps the search has made since this was last called. Each costs a signal.
 pub fn take_search_steps() -> u64 {
     NEW_STEPS.swap(0, Relaxed)
@@ -130,11 +141,15 @@ pub fn end_search_for_loop() -> Option<Search> {
 }
 
 impl Search {
-    pub fn callers(&self) -> &[u64] {
-        &self.frames[self.returned + 1..self.depth]
+    /// The calls around the loop, and its instructions. With no loop, the stack when the search began.
+    pub fn callers_and_loop(&self) -> (&[u64], &[u64]) {
+        match HAS_HANDLER_RETURNED.load(Relaxed) {
+            true => (&self.frames[..self.depth], &[]),
+            false => (&self.frames[self.returned + 1..self.depth], self.instructions()),
+        }
     }
 
-    pub fn instructions(&self) -> &[u64] {
+    fn instructions(&self) -> &[u64] {
         &self.instructions[..self.seen]
     }
 

@@ -34,7 +34,9 @@ pub use counter::{begin_counting, count_from_zero, is_short_of_work};
 pub use escape::{escape, with_escape};
 pub use generators::{Scope, find_generators, knows_generators, renew_generators};
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
-pub use loop_search::{end_search_for_loop, is_searching_for_loop, take_search_steps};
+pub use loop_search::{
+    end_search_for_loop, is_searching_for_loop, note_handler_returned, take_search_steps,
+};
 pub use process::{
     EXIT_STATUS, Thread, exit_now, map_shared, process_cpu_micros, resident_bytes,
     silence_standard_streams, take_standard_streams, wait_for_hangup,

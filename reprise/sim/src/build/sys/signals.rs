@@ -112,6 +112,7 @@ extern "C" fn on_signal(signal: c_int, info: &siginfo_t, context: &mut libc::uco
             if !loop_search::on_trap(&mut context.uc_mcontext.gregs) {
                 die(Cause::Signal, format_args!("signal {signal}"));
             }
+            count_between_steps(&mut context.uc_mcontext.gregs);
         }
         BLOCKED if !was_waiting(register(libc::REG_RIP), register(libc::REG_RAX)) => {}
         BLOCKED => die(Cause::Blocked, format_args!("waited for another thread")),
@@ -137,6 +138,16 @@ fn on_spinning(registers: &mut [libc::greg_t]) {
         .contains(&(registers[libc::REG_RSP as usize] as usize));
     if !is_own_stack || loop_search::is_searching_for_loop() || !loop_search::begin(registers) {
         die_spinning();
+    }
+    counter::count_search();
+    count_between_steps(registers);
+}
+
+/// Which calls return during the search decides the loop's name, so it ends by work as well.
+fn count_between_steps(registers: &mut [libc::greg_t]) {
+    // A loop that was too slow to reach the limit would not reach this either.
+    if loop_search::awaits_return(registers) && watchdog::cause_of_spin() == Cause::Spin {
+        counter::return_to_copies(registers);
     }
 }
 
