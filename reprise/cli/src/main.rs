@@ -54,7 +54,7 @@ fn main() -> ExitCode {
     };
     exit_on_panic(context.json, context.bisect);
     allow_more_open_files();
-    reprise_driver::runner::bound_the_stack();
+    reprise_driver::runner::use_the_usual_address_layout();
     let exit = match command.run(&context) {
         Ok(answer) if answer.json.is_null() => Exit::Clean,
         Ok(answer) => {

@@ -35,3 +35,4 @@ pub use memory::{from_bytes, raw_bytes};
 pub use process::{Command, Process, Spawn};
 pub use report::{Frame, HISTORY_PREFIX, LongComputation, Origin, Report, Stack, Stream};
 pub use root::{Branch, Entry, EntryId, Roots, Table, Tree, TreeError};
+pub use sys::check_address_layout;

@@ -116,7 +116,7 @@ pub struct Trial {
 }
 
 /// A static or thread-local variable, as the executable's symbol table has it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Variable {
     /// Whether each thread has its own.
     pub thread_local: bool,
@@ -127,9 +127,12 @@ pub struct Variable {
 }
 
 /// The length of the table by which the driver tells a build where its generators are.
-pub const GENERATOR_TABLE_WORDS: usize = 1 + 3 * 256;
+pub const GENERATOR_TABLE_WORDS: usize = 1 + 3 * Variable::TABLE_ROWS;
 
 impl Variable {
+    /// How many variables a table holds.
+    pub const TABLE_ROWS: usize = 256;
+
     /// The table: a count, and three words for each variable. `None` if there are too many.
     pub fn to_table(variables: &[Variable]) -> Option<[u64; GENERATOR_TABLE_WORDS]> {
         let rows = variables.iter().flat_map(|it| [it.thread_local.into(), it.offset, it.size]);
@@ -327,6 +330,23 @@ pub struct CrashReport<'a> {
     pub output: Cow<'a, [u8]>,
     /// The process's CPU time since it started.
     pub cpu_micros: u64,
+    /// What part the code of dead processes has had in the run.
+    #[serde(default)]
+    pub dead_code: DeadCode,
+}
+
+/// A killed process's handler runs on to its end, and then its destructors run. A real machine does
+/// neither, so this says what they may have had to do with a crash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DeadCode {
+    /// All of it has returned.
+    #[default]
+    Returned,
+    /// Some of it has panicked or been jumped out of, and so may have left a lock behind.
+    LeftEarly,
+    /// It is what crashed.
+    Running,
 }
 
 impl CrashReport<'_> {

@@ -41,6 +41,10 @@ static ALLOCATOR: reprise::Allocator = reprise::Allocator;
 
 fn main() {
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    if let Err(problem) = reprise_linux::check_address_layout() {
+        eprintln!("{problem}");
+        exit(2)
+    }
     let result = match (bundle::own(), &arguments[..]) {
         (None, [command, file, build, cache]) if command == "pack" => {
             pack::pack(Path::new(file), Path::new(build), Path::new(cache))

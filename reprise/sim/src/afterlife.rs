@@ -1,6 +1,7 @@
 //! What a process's code does after the process has died: the rest of a killed handler, and its
 //! destructors. None of that runs on a real host, so a panic or a trapped call in it is no failure.
 
+use reprise_plan::protocol::DeadCode;
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
@@ -14,6 +15,21 @@ enum Code {
 
 thread_local! {
     static RUNNING: Cell<Code> = const { Cell::new(Code::Ours) };
+    static HAS_LEFT_EARLY: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Forgets the last run, so that this one's verdict does not depend on it.
+pub(crate) fn begin_run() {
+    HAS_LEFT_EARLY.set(false);
+}
+
+/// What part dead processes' code has had in this run.
+pub(crate) fn dead_code() -> DeadCode {
+    match (is_dead_code(), HAS_LEFT_EARLY.get()) {
+        (true, _) => DeadCode::Running,
+        (false, true) => DeadCode::LeftEarly,
+        (false, false) => DeadCode::Returned,
+    }
 }
 
 /// Runs some of a process's code. Gives `None` if that died, and then did not return.
@@ -23,7 +39,10 @@ pub(crate) fn run<T>(code: impl FnOnce() -> T) -> Option<T> {
     let result = crate::build::with_escape(|| catch_unwind(AssertUnwindSafe(code)));
     match (result, RUNNING.replace(Code::Ours)) {
         (Some(Ok(output)), _) => Some(output),
-        (None, _) | (Some(Err(_)), Code::OfTheDead) => None,
+        (None, _) | (Some(Err(_)), Code::OfTheDead) => {
+            HAS_LEFT_EARLY.set(true);
+            None
+        }
         (Some(Err(panic)), _) => resume_unwind(panic),
     }
 }

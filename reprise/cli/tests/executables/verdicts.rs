@@ -359,18 +359,39 @@ fn stores_to_a_file_in_memory_do_not_pile_up_in_the_simulators_heap() {
 }
 
 #[test]
-fn a_seed_keeps_its_trace_with_no_limit_on_the_stack() {
+fn a_seed_keeps_its_trace_however_the_driver_was_told_to_lay_out_addresses() {
     let workdir =
         system(&(machine("node", &["server"]) + &machine("client", &["patient_client"])), "");
+    let expected = run(&workdir, 0, "replay 1")["trace_hash"].take();
     let usual = workdir.command("replay 1 --system reprise.toml --json");
-    let mut unlimited = std::process::Command::new("prlimit");
-    unlimited.arg("--stack=unlimited").arg(usual.get_program()).args(usual.get_args());
-    unlimited.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    unlimited.env("REPRISE_RUNTIME", &*crate::RUNTIME).env("PATH", "/usr/bin");
-    let output = unlimited.current_dir(workdir.path("")).output().unwrap();
-    assert!(output.status.success(), "{output:?}");
-    let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(answer["trace_hash"], run(&workdir, 0, "replay 1")["trace_hash"]);
+    for (program, option) in [
+        ("prlimit", "--stack=unlimited"),
+        ("setarch", "--addr-compat-layout"),
+        ("setarch", "--addr-no-randomize"),
+        ("setarch", "--read-implies-exec"),
+        ("setarch", "--mmap-page-zero"),
+        ("setarch", "--32bit"),
+    ] {
+        let mut unusual = std::process::Command::new(program);
+        unusual.arg(option).arg(usual.get_program()).args(usual.get_args());
+        unusual.envs(usual.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        unusual.env("REPRISE_RUNTIME", &*crate::RUNTIME).env("PATH", "/usr/bin");
+        let output = unusual.current_dir(workdir.path("")).output().unwrap();
+        assert!(output.status.success(), "{option}: {output:?}");
+        let answer: Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(answer["trace_hash"], expected, "{option}");
+    }
+}
+
+/// The driver cannot undo `vm.legacy_va_layout`, which has the same effect as this.
+#[test]
+fn a_build_that_is_loaded_among_its_guests_addresses_says_so_and_finds_nothing() {
+    let workdir = system(&machine("node", &["server"]), "");
+    let mut replay = workdir.command("replay 1 --system reprise.toml");
+    replay.env("REPRISE_RUNTIME", &*crate::RUNTIME).env("PATH", "/usr/bin");
+    let output = replay.env("REPRISE_EMULATOR", "setarch --addr-compat-layout").output().unwrap();
+    assert_eq!(output.status.code(), Some(2), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("vm.legacy_va_layout"), "{output:?}");
 }
 
 #[test]

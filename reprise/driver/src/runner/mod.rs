@@ -27,7 +27,7 @@ pub use reprise_plan::protocol::Limits;
 pub use reprise_plan::{Failure, FailureKind, HandlerInfo};
 pub use run::{
     BisectStep, Input, MACHINE_MISMATCH, MISMATCH, ReplayDiffers, Run, RunError, RunHash, Runner,
-    SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, bound_the_stack,
-    unrepeated_in_search,
+    SPIN, SearchProcess, StepEnd, StepResult, Supervisor, Wait, unrepeated_in_search,
+    use_the_usual_address_layout,
 };
 pub(crate) use run::{Code, SITE, StoryProcess};

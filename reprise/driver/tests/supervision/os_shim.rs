@@ -3,7 +3,7 @@
 use super::nondeterminism::TRAPPED;
 use super::*;
 use reprise_fixtures::ANSWERED;
-use reprise_plan::{Effect, Window};
+use reprise_plan::{Effect, FailureKind, Window};
 use std::collections::BTreeSet;
 
 const DRAWS: [&str; 7] = [
@@ -196,16 +196,40 @@ fn one_handler_may_print_2_mb() {
 }
 
 #[test]
-#[should_panic(expected = "a dead node is blamed")]
-fn known_issue_a_bad_access_after_a_node_exits_is_a_finding() {
+fn a_crash_or_a_loop_of_a_dead_process_is_unsupported_and_that_of_a_living_one_is_a_finding() {
     let mut runner = runner(&ANSWERED);
-    let mut property = |switch| failure_of(&mut runner, switch).map(|it| it.property);
-    assert_eq!(property("crash_after_exit"), property("panic_after_exit"), "a dead node is blamed");
+    for (dead, living, property) in [
+        ("crash_after_exit", "crash_after_an_earlier_exit", "segfault"),
+        ("spin_after_exit", "die_by_spin", "spin"),
+        ("deadlock_after_exit", "die_by_deadlock", "blocked"),
+    ] {
+        let doubted = failure_of(&mut runner, dead).unwrap();
+        assert_eq!(doubted.kind, FailureKind::Unsupported, "{dead}: {doubted:?}");
+        assert_eq!(doubted.symptom, "a dead process's code ended the run");
+        assert_eq!(failure_of(&mut runner, living).unwrap().property, property, "{living}");
+    }
 }
 
 #[test]
-#[should_panic(expected = "a constant table is called a leak")]
-fn known_issue_a_table_in_a_thread_local_changes_the_order_of_later_hash_maps() {
-    let failure = failure_of(&mut runner(&ANSWERED), "draw_after_filling_a_local_table");
-    assert_eq!(failure, None, "a constant table is called a leak");
+fn a_static_lock_that_a_dead_process_left_behind_is_no_finding() {
+    let mut runner = runner(&ANSWERED);
+    for switch in ["panic_under_a_lock", "leave_under_a_lock", "leave_under_a_borrow"] {
+        let doubted = failure_of(&mut runner, switch).unwrap();
+        assert_eq!(doubted.kind, FailureKind::Unsupported, "{switch}: {doubted:?}");
+        assert_eq!(doubted.symptom, "a dead process may have left a static locked");
+    }
+    // The doubt does not outlast its run.
+    failure_of(&mut runner, "panic_after_exit");
+    assert_eq!(failure_of(&mut runner, "borrow_twice").unwrap().property, "panic");
+}
+
+#[test]
+fn what_a_thread_local_or_a_log_line_draws_does_not_change_later_hash_maps() {
+    let mut runner = runner(&ANSWERED);
+    for switch in ["draw_after_filling_a_local_table", "keep_local_generator"] {
+        assert_eq!(failure_of(&mut runner, switch), None, "{switch}");
+    }
+    let plan = quiet_plan(&mut runner, "draw_after_logging_a_table");
+    let untraced = runner.run(&Input::Plan(&plan)).unwrap().outcome.unwrap();
+    assert_eq!(trace(&mut runner, &plan).0.outcome.unwrap().trace_hash, untraced.trace_hash);
 }

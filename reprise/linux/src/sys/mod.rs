@@ -25,6 +25,18 @@ pub const FIXED_END: u64 = 0x7fe0_0000;
 
 pub const PAGE: u64 = 4096;
 
+/// Refuses a process whose own code lies among the guests' addresses, where every call is trapped.
+pub fn check_address_layout() -> Result<(), &'static str> {
+    // The C library is a file of its own, unless this program was linked statically.
+    let own_code = [check_address_layout as *const (), libc::write as *const ()];
+    match own_code.iter().any(|code| GUEST_RANGE.contains(&(code.addr() as u64))) {
+        true => Err("Linux has loaded this build among the addresses that it keeps for simulated \
+                     programs. Run it without `setarch`, with a limit on the stack, and with the \
+                     sysctl `vm.legacy_va_layout` at 0."),
+        false => Ok(()),
+    }
+}
+
 pub fn is_guest_address(address: u64) -> bool {
     address < FIXED_END || GUEST_RANGE.contains(&address)
 }

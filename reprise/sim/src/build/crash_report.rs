@@ -101,6 +101,7 @@ pub fn die(cause: Cause, detail: fmt::Arguments<'_>) -> ! {
             looping: looping.into(),
             output: output.into(),
             cpu_micros: sys::process_cpu_micros(),
+            dead_code: crate::afterlife::dead_code(),
         }));
     });
     sys::exit_now()

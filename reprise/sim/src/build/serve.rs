@@ -259,6 +259,7 @@ impl Server {
 
 /// Runs the system's code within `limits`, with the traps armed.
 fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
+    crate::afterlife::begin_run();
     output::allow(limits.output_bytes);
     watchdog::allow(limits);
     PATCHES.set(limits.patches);

@@ -6,7 +6,7 @@ use reprise_host::{Event, File, Host, Node, NodeId, TimerId};
 use reprise_plan::{Plan, Seed};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 fn under_many_lucks<T: Toy>(faults: Value) -> impl Iterator<Item = Story> {
     (0..20).map(move |luck| tell::<T>(&Plan { luck: Seed(luck), ..plan(faults.clone()) }))
@@ -48,7 +48,6 @@ const RETRIES: u8 = 1;
 const SAVES: u8 = 2;
 const EXITS: u8 = 3;
 const HAS_WORK_IN_FLIGHT: u8 = 4;
-const EXITS_UNDER_A_LOCK: u8 = 5;
 
 impl<const WORK: u8> Toy for Worker<WORK> {
     fn boot(_: NodeId, host: &mut dyn Host) -> Option<Self> {
@@ -75,9 +74,7 @@ impl<const WORK: u8> Node for Worker<WORK> {
                 say!(host, "synced {synced:?}");
             }
             SAVES => disk.create("state").unwrap().sync().unwrap(),
-            EXITS | EXITS_UNDER_A_LOCK => {
-                static LOCK: Mutex<()> = Mutex::new(());
-                let _guard = (WORK == EXITS_UNDER_A_LOCK).then(|| LOCK.lock().unwrap());
+            EXITS => {
                 host.exit(format_args!("as planned"));
                 unreachable!("the process has ended");
             }
@@ -158,12 +155,6 @@ fn a_failed_sync_fails_every_handle_that_had_the_file_open() {
 #[test]
 fn a_panic_after_exit_only_ends_the_handler() {
     assert!(tell::<Worker<EXITS>>(&plan(json!([]))).outcome.stats["exits"] > 3);
-}
-
-#[test]
-#[should_panic(expected = "PoisonError")]
-fn known_issue_a_panic_after_exit_leaves_a_static_lock_usable() {
-    assert!(tell::<Worker<EXITS_UNDER_A_LOCK>>(&plan(json!([]))).outcome.stats["exits"] > 3);
 }
 
 #[test]

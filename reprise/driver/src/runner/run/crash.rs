@@ -150,7 +150,11 @@ pub fn explained(crash: &CrashReport<'_>, recording: &Recording, build: &Build) 
     let output = without_addresses(&String::from_utf8_lossy(&crash.output));
     let printed: Vec<String> = output.lines().map(|line| format!("printed: {line}")).collect();
     evidence.extend_from_slice(&printed[printed.len().saturating_sub(5)..]);
-    Failure { evidence, ..failure(kind, property, symptom, summary, handler) }
+    let failure = Failure { evidence, ..failure(kind, property, symptom, summary, handler) };
+    match super::dead_code::departure(crash) {
+        Some(departure) => departure.doubt_failure(failure),
+        None => failure,
+    }
 }
 
 /// The inlined calls that hold all these instructions of one function, innermost first.

@@ -76,7 +76,7 @@ impl Process {
         supervisor: Option<&Arc<dyn Supervisor>>,
         variant: u8,
     ) -> io::Result<Process> {
-        bound_the_stack();
+        use_the_usual_address_layout();
         let (ours, theirs) = UnixStream::pair()?;
         let (recording, recorder) = Recording::new()?;
         command.arg("serve").arg(variant.to_string());
@@ -235,15 +235,22 @@ fn line_of(request: &Request<'_>) -> Vec<u8> {
     line
 }
 
-/// Gives the processes that start from now on a bounded stack. With no bound, Linux maps their libraries
-/// low, among the addresses that a build keeps for simulated executables.
-pub fn bound_the_stack() {
+/// Has Linux lay out the processes that this thread starts in its usual way.
+///
+/// With no bound on the stack, or under `setarch`, it may map their code among the addresses that a
+/// build keeps for simulated executables, or stop varying addresses between the two runs of a seed.
+/// These two settings are all that a process inherits. A build refuses to start if the machine's own
+/// settings get in its way.
+pub fn use_the_usual_address_layout() {
+    use nix::sys::personality::{self, Persona};
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     let limit = getrlimit(Resource::Stack);
     if limit.current.is_none_or(|bytes| bytes > 1 << 30) {
         let lowered = setrlimit(Resource::Stack, Rlimit { current: Some(64 << 20), ..limit });
         lowered.expect("a process may lower its own limit");
     }
+    // A sandbox may forbid the call, and then it has forbidden `setarch` too.
+    let _ = personality::set(Persona::empty());
 }
 
 fn spawn_with_retries(mut command: Command) -> io::Result<Child> {

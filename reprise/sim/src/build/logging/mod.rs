@@ -6,6 +6,7 @@
 
 mod tracing;
 
+use super::sys::keeping_hash_keys;
 use log::{LevelFilter, Log, Metadata, Record};
 use reprise_plan::{Effect, Note};
 use std::cell::{Cell, RefCell};
@@ -48,7 +49,11 @@ fn is_traced() -> bool {
 fn write(level: &str, target: &str, source: Option<(&str, u32)>, message: impl Display) {
     if LINES.with_borrow(Vec::len) < LINES_MAX {
         // Formatting may log too, so nothing is borrowed meanwhile.
-        let line = format!("{level} {}{target}: {message}", tracing::entered_spans());
+        let mut line = String::new();
+        // An untraced run formats nothing, so a hash map that is made here must not use up keys.
+        keeping_hash_keys(|| {
+            line = format!("{level} {}{target}: {message}", tracing::entered_spans())
+        });
         let source =
             source.map(|(file, line)| Effect::Note(Note::Source(format!("{file}:{line}"))));
         LINES.with_borrow_mut(|lines| lines.extend([Effect::Log(line)].into_iter().chain(source)));
