@@ -98,6 +98,24 @@ fn keep_truncations_that_free_pages(changes: &[Change], fates: &mut [Fate]) {
     }
 }
 
+/// The greatest length up to `limit` that a file has had. A write takes it through every length on
+/// the way, as its blocks are written back, but a resize is one step in the file system's journal.
+fn length_once_had(changes: &[Change], durable_len: usize, limit: usize) -> usize {
+    let mut len = durable_len;
+    let mut greatest = durable_len;
+    for change in changes {
+        let (least, most) = match change {
+            Change::Write { offset, bytes, .. } => (len, len.max(offset + bytes.len())),
+            Change::Resize(size) => (*size, *size),
+        };
+        if least <= limit {
+            greatest = greatest.max(most.min(limit));
+        }
+        len = most;
+    }
+    greatest
+}
+
 fn describe_name_change(names: &Names, change: &NameChange) -> (String, String) {
     let path = |name: &Option<Rc<str>>| name.as_deref().map(|name| names.path_of(name));
     match (path(&change.old_name), path(&change.name)) {
@@ -202,6 +220,7 @@ impl FileSystem {
             };
             let (mut device, changes) = inode.unwind();
             let (durable_len, mut has_lost_growth) = (device.len(), false);
+            let mut resized_to = 0;
             let is_ordered = promises.blocks_keep_order && promises.tear_bytes > 1;
             let mut cache = (is_ordered && !changes.is_empty()).then(|| device.clone());
             let mut fates = fates(changes.len(), rng);
@@ -247,9 +266,13 @@ impl FileSystem {
                     }
                     _ => {}
                 }
-                // A store to memory never makes a file longer.
-                if matches!(change, Change::Write { is_mapped: true, .. }) && device.len() > len {
-                    device.resize(len);
+                match *change {
+                    Change::Resize(size) => resized_to = size,
+                    Change::Write { .. } if device.len() <= len => {}
+                    // A store to memory never makes a file longer.
+                    Change::Write { is_mapped: true, .. } => device.resize(len),
+                    // A write into the room that a resize made cannot leave a part of that room.
+                    Change::Write { .. } => device.resize(device.len().max(resized_to)),
                 }
             }
             // The data may have reached the device without the new length.
@@ -262,10 +285,12 @@ impl FileSystem {
                     (device.len(), rng.between(durable_len as u64, device.len() as u64));
                 let short = short
                     - (short % promises.tear_bytes.max(1) as u64).min(short - durable_len as u64);
+                let short = length_once_had(&changes, durable_len, short as usize);
                 let describe =
                     || (path(), format!("growth of {} from {short} to {whole} bytes", path()));
                 if cut.settle(Fate::Dropped, describe) != Fate::Kept {
-                    device.resize(short as usize);
+                    harmed += usize::from(short < whole);
+                    device.resize(short);
                 }
             }
             let kept = (inode.kind, inode.links, inode.attributes);

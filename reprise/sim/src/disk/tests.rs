@@ -210,3 +210,43 @@ fn the_undo_records_agree_with_keeping_two_plain_copies() {
         assert!(durable.starts_with(&before) || mount.drive().files.generation() != generation);
     }
 }
+
+#[test]
+fn a_power_loss_leaves_no_resize_half_done() {
+    let (mount, file) = disk_with(b"old");
+    file.resize(40_000).unwrap();
+    file.write(9_000, &[1; 5_000]).unwrap();
+    file.resize(80_000).unwrap();
+    file.write(50_000, b"new").unwrap();
+    let whole_sectors =
+        super::DiskPromises { tear_bytes: 512, blocks_keep_order: true, ..Default::default() };
+    let atomic = super::DiskPromises { atomic_length: true, ..whole_sectors };
+    for promises in [Default::default(), whole_sectors, atomic] {
+        let length_after_power_loss = |luck| {
+            let mut files = mount.drive().files.clone();
+            files.close_all();
+            let mut cut = super::PowerCut { promises, ..Default::default() };
+            files.lose_power(&mut cut, &mut Rng::new(luck));
+            data(&*Mount::new(Drive::holding(files)).directory()).len()
+        };
+        let lengths = BTreeSet::from_iter((0..1000).map(length_after_power_loss));
+        assert_eq!(lengths, [3, 40_000, 80_000].into());
+    }
+}
+
+#[test]
+fn a_power_loss_that_shortens_an_append_counts_as_harm() {
+    let (mount, file) = disk_with(b"old");
+    file.write(3, &[1; 5_000]).unwrap();
+    let mut shortened = 0;
+    for luck in 0..1000 {
+        let mut files = mount.drive().files.clone();
+        files.close_all();
+        let harmed = files.lose_power(&mut super::PowerCut::default(), &mut Rng::new(luck));
+        if data(&*Mount::new(Drive::holding(files)).directory()).len() < 5_003 {
+            assert!(harmed > 0, "luck {luck}");
+            shortened += 1;
+        }
+    }
+    assert!(shortened > 0);
+}
