@@ -119,7 +119,7 @@ impl SubjectChoice {
         let named = self.name(cx)?;
         let build = match &named {
             Named::Finding(stored) => self.build_for(cx, &named, stored)?,
-            Named::Plan(_, plan) => self.build.like(build_of_plan(cx, plan).as_ref()).get(cx)?,
+            Named::Plan(_, plan) => self.build_for_plan(cx, plan)?,
             _ => self.build.get(cx)?,
         };
         let mut plan = match &named {
@@ -183,6 +183,22 @@ impl SubjectChoice {
             ));
         }
         Ok(Named::Seed(seed, self.profile.read()?))
+    }
+
+    /// A plan runs on the working tree. One of executables names no package to compile there, so
+    /// without `--system` it runs on the build that it records.
+    fn build_for_plan(&self, cx: &Context, plan: &Plan) -> Result<Build> {
+        let is_chosen = self.tree || self.build.is_explicit() || self.build.package.is_some();
+        match build_of_plan(cx, plan) {
+            Some(recorded) if !is_chosen && recorded.holds_executables() => {
+                note(format_args!(
+                    "note: the plan runs on build {}, which it records; --system tests today's programs",
+                    recorded.id().short()
+                ));
+                Ok(recorded)
+            }
+            recorded => self.build.like(recorded.as_ref()).get(cx),
+        }
     }
 
     fn build_for(&self, cx: &Context, named: &Named, stored: &StoredFinding) -> Result<Build> {

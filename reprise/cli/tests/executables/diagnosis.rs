@@ -17,6 +17,17 @@ fn a_liveness_finding_says_where_each_thread_waits() {
 }
 
 #[test]
+fn the_plan_that_a_hunt_prints_is_explained_on_its_own_build() {
+    let server = machine("node", "server", "-1") + "env.SULKS = \"yes\"\n";
+    let workdir = system(&(server + &machine("client", "device", "")), POWER_LOSSES);
+    let hunt = run(&workdir, 1, "hunt --seeds 1..2 --jobs 1 --no-shrink");
+    let plan = hunt["findings"][0]["plan"].as_str().unwrap();
+    let story = workdir.run(&format!("explain {plan} --no-shrink")).text(0);
+    assert!(story.contains("liveness"), "{story}");
+    assert!(story.contains(&hunt["build_id"].as_str().unwrap()[..12]), "{story}");
+}
+
+#[test]
 fn a_trace_lists_system_calls_if_asked() {
     let workdir = system(&machine("node", "server", "-1"), "only_faults = []");
     for (option, is_listed) in [("--syscalls", true), ("", false)] {

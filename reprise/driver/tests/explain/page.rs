@@ -1,8 +1,8 @@
 //! The page, in a real browser.
 
-use crate::script::{Script, hostile, lost_write, stale_read};
+use crate::script::{Script, hostile, lost_write, node, stale_read};
 use reprise_browser::Browser;
-use reprise_plan::Span;
+use reprise_plan::{EventKind, Span};
 
 /// A selector for the drawing of the first event with this label.
 fn drawn(script: &Script, label: &str) -> String {
@@ -116,4 +116,14 @@ fn a_builds_text_is_never_markup() {
     }
     assert_eq!(page.eval("document.getElementById('summary').textContent"), attack);
     assert_eq!((page.count("img"), page.count("script")), (0, 2));
+}
+
+#[test]
+fn a_client_programs_machine_is_not_drawn_on_a_servers_lane() {
+    let mut script = Script::new(serde_json::json!([]));
+    // With executables, the machines after the system's own nodes run its clients.
+    script.event(node(3), EventKind::Timer, "wakes").send(node(0), "Get", "x");
+    let mut page = Browser::open(&script.explain().html());
+    assert_eq!(page.eval("laneOf('n2').name"), "n2");
+    assert_eq!(page.eval("laneOf('n3').name"), "clients");
 }

@@ -86,7 +86,7 @@ function drawFaults() {
     return [
       ...bar,
       svg("text", { class: "fault-label", x, y: y + 12 }, label),
-      ...struck.flatMap((node) => band("fault-band", fault.at, fault.until, lanes[node].y - 22, 44)),
+      ...struck.flatMap((node) => band("fault-band", fault.at, fault.until, laneOf(`n${node}`).y - 22, 44)),
     ];
   });
 }

@@ -63,7 +63,9 @@ const told = new Set([...report.steps.flatMap((step) => [step.event, ...step.rep
 /** Nodes first. The clients in the evidence get a lane each, and the others share one. */
 const lanes = (() => {
   const lanes = run.nodes.map((node, index) => ({ name: `n${index}`, node }));
-  const isClient = (who) => /^c\d/.test(who);
+  // The machines that run client programs are numbered like nodes, after the last of those.
+  const notClients = new Set([undefined, "world", ...lanes.map((lane) => lane.name)]);
+  const isClient = (who) => !notClients.has(who);
   const witnesses = [...evidenceChains].map((number) => eventsByNumber.get(number)?.who).filter(isClient);
   const named = [...new Set(witnesses)].slice(0, 3);
   lanes.push(...named.map((name) => ({ name })));
