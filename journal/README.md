@@ -12,6 +12,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Pausing a handler that cannot be paused](pauses-inside-handlers.md)
 - [Catching a leak, and saying where it is](locating-leaks.md)
 - [Answering reaches for entropy and the time](answered-reaches.md)
+- [Handlers that were blamed for what the simulator did](doubting-handlers.md)
 - [Playing the kernel for an unmodified program](playing-the-kernel.md): preemption, deadlocks, shared mappings, and a missed speed target
 - [Executables in the same world as handlers](executables-in-one-world.md): TCP, directories, and builds that hold their programs
 - [Rates, resources and I/O errors](rates-and-resources.md)
