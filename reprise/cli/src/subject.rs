@@ -186,13 +186,18 @@ impl SubjectChoice {
     }
 
     /// A plan runs on the working tree. One of executables names no package to compile there, so
-    /// without `--system` it runs on the build that it records.
+    /// without `--system` it runs on the build that it was made on.
     fn build_for_plan(&self, cx: &Context, plan: &Plan) -> Result<Build> {
         let is_chosen = self.tree || self.build.is_explicit() || self.build.package.is_some();
-        match build_of_plan(cx, plan) {
+        // A plan that was not shrunk records no run, but its finding knows the build.
+        let of_finding = || {
+            let findings = cx.state().ok()?.latest_findings().ok()?;
+            own_build(cx, findings.iter().find(|seen| seen.finding.plan == *plan)?).ok()
+        };
+        match build_of_plan(cx, plan).or_else(of_finding) {
             Some(recorded) if !is_chosen && recorded.holds_executables() => {
                 note(format_args!(
-                    "note: the plan runs on build {}, which it records; --system tests today's programs",
+                    "note: the plan runs on build {}, which it was made on; --system tests today's programs",
                     recorded.id().short()
                 ));
                 Ok(recorded)
