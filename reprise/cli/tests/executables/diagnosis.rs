@@ -22,7 +22,7 @@ fn the_plan_that_a_hunt_prints_is_explained_on_its_own_build() {
     let workdir = system(&(server + &machine("client", "device", "")), POWER_LOSSES);
     let hunt = run(&workdir, 1, "hunt --seeds 1..2 --jobs 1 --no-shrink");
     let plan = hunt["findings"][0]["plan"].as_str().unwrap();
-    let story = workdir.run(&format!("explain {plan} --no-shrink")).text(0);
+    let story = workdir.run(&format!("explain {plan} --no-shrink")).text(1);
     assert!(story.contains("liveness"), "{story}");
     assert!(story.contains(&hunt["build_id"].as_str().unwrap()[..12]), "{story}");
 }
