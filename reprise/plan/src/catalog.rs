@@ -50,6 +50,11 @@ pub struct Catalog {
 }
 
 impl Catalog {
+    /// Whether the system has a probe of this name.
+    pub fn has_probe(&self, name: &str) -> bool {
+        self.probes.iter().any(|probe| probe.name == name)
+    }
+
     /// A required probe that a run comes across, and that the catalog lacks, is counted as a
     /// statistic whose name has this before its own.
     pub const LATE_PROBE: &str = "assertion: ";

@@ -7,6 +7,7 @@
 
 mod catalog;
 mod choices;
+mod expected;
 mod failure;
 mod fault;
 mod fault_kind;
@@ -17,6 +18,7 @@ mod probability;
 pub mod protocol;
 pub mod recorder;
 mod reporting;
+mod salt;
 pub mod script;
 mod seed;
 mod text;
@@ -25,6 +27,7 @@ mod workload;
 
 pub use catalog::{Catalog, DeclaredBug, FaultChoice, Setting, SiteInfo};
 pub use choices::{Bias, Choices, Turn};
+pub use expected::Expected;
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
 pub use fault_kind::{FaultKind, UnknownFaultKind};
@@ -36,6 +39,7 @@ pub use reporting::{IgnoredSymptom, Reporting};
 #[doc(hidden)]
 pub use reprise_host::unportable_instructions;
 pub use reprise_host::{NodeId, Span};
+pub use salt::{fix_salt, salted};
 pub use seed::{ParseSeedError, Seed};
 pub use trace::{
     Actor, Effect, EventKind, FileState, Note, TraceEvent, TraceOptions, UnsyncedChange,

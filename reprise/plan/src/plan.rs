@@ -1,6 +1,6 @@
 //! A plan: everything that decides a run, apart from the build.
 
-use crate::{Fault, FaultKind, Reporting, Seed, Span, TraceHash, Workload};
+use crate::{Expected, Fault, FaultKind, Reporting, Seed, Span, TraceHash, Workload};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -16,6 +16,9 @@ pub struct Plan {
     /// A remark for readers. It has no effect on the run.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub note: String,
+    /// What its runs should show, if it is kept as a test. It has no effect on the run.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub expected: Expected,
     /// The seed from which every random choice in the run is derived.
     pub luck: Seed,
     /// Replacements for `luck` from given times on, in order of time. The run is unchanged before
@@ -142,11 +145,13 @@ impl Plan {
             && self.fixed_settings.is_empty()
             && self.forbidden_faults.is_empty()
             && self.recorded.is_none()
+            && self.expected == Expected::default()
         {
             return Cow::Borrowed(self);
         }
-        let (variant, fixed_settings, forbidden_faults, recorded) = Default::default();
-        Cow::Owned(Plan { variant, fixed_settings, forbidden_faults, recorded, ..self.clone() })
+        let (variant, fixed_settings, forbidden_faults, recorded, expected) = Default::default();
+        let plan = self.clone();
+        Cow::Owned(Plan { variant, fixed_settings, forbidden_faults, recorded, expected, ..plan })
     }
 
     /// Whether its story runs [alone](crate::script::Script::alone).

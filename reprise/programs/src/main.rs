@@ -39,6 +39,7 @@ This is reprise's runtime for unmodified executables. `reprise --system FILE` ru
 static ALLOCATOR: reprise::Allocator = reprise::Allocator;
 
 fn main() {
+    reprise::plan::fix_salt(option_env!("REPRISE_SALT"));
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let result = match (bundle::own(), &arguments[..]) {
         (None, [command, file, build, cache]) if command == "pack" => {

@@ -98,7 +98,7 @@ impl<'p> Arrivals<'p> {
             }
             let changes = &self.plan.luck_changes;
             let change = changes.iter().rfind(|change| change.at.as_micros() <= start);
-            let luck = change.map_or(self.plan.luck, |change| change.luck).0;
+            let luck = reprise_plan::salted(change.map_or(self.plan.luck, |change| change.luck).0);
             let mut rng = Rng::new(mix(slot, mix(luck, source.key)));
 
             let (at, client) = match source.own_clients {

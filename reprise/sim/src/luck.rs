@@ -4,6 +4,8 @@
 //! millisecond, and how many draws that party has already made in that millisecond. So an extra
 //! draw changes only that party's other draws in that millisecond, and a failure usually survives
 //! the removal of an unrelated fault. Shrinking and mutation both depend on this.
+//!
+//! A plan's luck, and a seed, pass through [`reprise_plan::salted`] before anything is drawn from them.
 
 use crate::Rng;
 

@@ -77,7 +77,7 @@ fn history(rng: &mut Rng) -> History<KeyValue> {
 #[test]
 fn no_proof_finds_a_violation_in_what_one_machine_did() {
     for seed in 0..10_000 {
-        let history = history(&mut Rng::new(seed));
+        let history = history(&mut Rng::new(reprise::plan::salted(seed)));
         let verdict = check(&history, 20_000);
         assert!(!matches!(verdict, Verdict::Violated(_)), "seed {seed}: {verdict:?}");
         assert_eq!(find_cycle(&history, u64::MAX).map(|it| it.operations), None, "seed {seed}");

@@ -88,7 +88,7 @@ fn no_fault_at_or_after_a_deletion_loses_a_count() {
     let mut deletions = 0;
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, random) = (Lab::founded(seed), Rng::with_seed(seed));
+        let (mut lab, random) = (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
         (0..KEYS).for_each(|key| lab.set(0, &format!("key{key}"), &"a".repeat(3_000)));
         let mut it = Schedule { lab, random, counter: Counter::default(), deletions: 0 };
         let (machines, count) = it.leave_behind();

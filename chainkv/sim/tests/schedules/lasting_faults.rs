@@ -65,7 +65,7 @@ fn service_resumes_under_partitions_that_leave_three_nodes_connected() {
 fn service_resumes_if_three_nodes_each_reach_only_the_other_two() {
     for seed in 0..64 {
         let (mut lab, mut nodes) = serving(seed);
-        fastrand::Rng::with_seed(seed).shuffle(&mut nodes);
+        fastrand::Rng::with_seed(reprise::plan::salted(seed)).shuffle(&mut nodes);
         lab.lose(|from, to, _| nodes[..3].contains(&from) && nodes[..3].contains(&to));
         assert!(resumes(&mut lab), "service never resumed with seed {seed}");
     }

@@ -132,7 +132,7 @@ fn has_started(lab: &Lab, machine: usize) -> bool {
 fn no_order_of_wipes_and_rollbacks_makes_a_node_exit_or_stay_out() {
     for seed in crate::random::seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::new(seed), Rng::with_seed(seed));
+        let (mut lab, mut random) = (Lab::new(seed), Rng::with_seed(reprise::plan::salted(seed)));
         let delay = [1, 10, 60][random.usize(..3)];
         // A copy must be faster than the load.
         lab.settings.chunk_bytes = 256 + 40 * delay;

@@ -17,7 +17,7 @@ fn starve(lab: &mut Lab, machines: &[usize], pause: Span, lasts: Span) {
 /// A cluster on a busy network, which lengthens the usual round trip. Its nodes tick at different times.
 fn cluster(seed: u64) -> Lab {
     let mut lab = Lab::new(seed);
-    let mut random = fastrand::Rng::with_seed(seed);
+    let mut random = fastrand::Rng::with_seed(reprise::plan::salted(seed));
     for machine in ALL {
         lab.wait(Span::millis(random.u64(..500)));
         lab.start(&[machine]);

@@ -50,7 +50,7 @@ impl fmt::Display for FailureType {
 }
 
 /// The names of the probes that a run is known to have hit.
-pub(crate) fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
+pub fn probes(catalog: &Catalog, run: &Run) -> BTreeSet<String> {
     let hits = run.outcome.iter().flat_map(|outcome| &outcome.probe_hits).enumerate();
     let counted = hits.filter(|(_, hits)| **hits > 0).map(|(place, _)| place);
     let places = counted.chain(run.probes_at_death.iter().flatten().copied());

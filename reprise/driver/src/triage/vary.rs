@@ -5,7 +5,7 @@
 //! restores some load.
 
 use crate::triage::timeline;
-use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target};
+use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target, salted};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
@@ -21,7 +21,7 @@ pub(crate) struct KeyedRng {
 
 impl KeyedRng {
     pub fn new(luck: Seed, number: u64) -> KeyedRng {
-        KeyedRng { key: xxh3_64_with_seed(&number.to_le_bytes(), luck.0), count: 0 }
+        KeyedRng { key: xxh3_64_with_seed(&number.to_le_bytes(), salted(luck.0)), count: 0 }
     }
 
     pub fn roll(&mut self) -> u64 {

@@ -105,7 +105,7 @@ impl Toy {
     }
 
     fn draw(&self, plan: &Plan, at: Span) -> u64 {
-        xxh3_64(format!("{} {at} {}", plan.luck, self.edit).as_bytes())
+        xxh3_64(format!("{} {at} {}", reprise_plan::salted(plan.luck.0), self.edit).as_bytes())
     }
 
     /// The acknowledgements that a fault loses.
@@ -346,7 +346,7 @@ pub fn loss(per_million: u32) -> Action {
 /// Ten minutes of load and thirty everyday faults, and then the `extra` ones.
 pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
     let everyday = (0..30).map(|index| {
-        let draw = xxh3_64(format!("{seed} {index}").as_bytes());
+        let draw = xxh3_64(format!("{} {index}", reprise_plan::salted(seed)).as_bytes());
         let partition = Action::Partition { from: None, one_way: false, clients: true };
         let actions = [Action::Crash, Action::Pause, partition, Action::Swizzle, Action::DiskStall];
         fault(draw % 550, (draw >> 16) as u8 % 3, actions[(draw >> 32) as usize % 5].clone())
@@ -354,6 +354,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
     let burst = |index| Burst::new(Span::secs(25) * index, Span::millis(20), 60_000);
     Plan {
         note: String::new(),
+        expected: Default::default(),
         luck: Seed(seed),
         luck_changes: Vec::new(),
         script: None,

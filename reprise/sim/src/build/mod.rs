@@ -43,6 +43,8 @@ macro_rules! main {
         static ALLOCATOR: $crate::Allocator = $crate::Allocator;
 
         fn main() {
+            // Read here, so that another salt recompiles only the binary.
+            $crate::plan::fix_salt(option_env!("REPRISE_SALT"));
             $crate::main::<$system>()
         }
     };
@@ -59,6 +61,8 @@ runs a plan with no traps or watchdog, and prints the outcome. Given an event's 
 /// Runs system `S` as the command line asks. A binary that calls this itself, and not through
 /// [`main!`](crate::main!), must make [`Allocator`] its global allocator.
 pub fn main<S: System + 'static>() -> ! {
+    // A run must not read the environment, even in a binary that has chosen no salt.
+    reprise_plan::fix_salt(None);
     // Paths need not be text.
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
     let words: Vec<&str> = arguments.iter().map(|it| it.to_str().unwrap_or_default()).collect();

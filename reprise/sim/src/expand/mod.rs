@@ -17,7 +17,7 @@ use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
 use crate::profile::Rules;
 use crate::{Profile, Rng, System, catalog};
-use reprise_plan::{Action, Catalog, Chance, Fault, FaultKind, Plan, Seed, Span, Target};
+use reprise_plan::{Action, Catalog, Chance, Fault, FaultKind, Plan, Seed, Span, Target, salted};
 use std::collections::BTreeMap;
 
 /// The plan that a seed stands for. It depends only on the build, the profile and the seed.
@@ -44,6 +44,7 @@ impl Expansion<'_> {
         faults.extend(self.buggify());
         let mut plan = Plan {
             note: String::new(),
+            expected: Default::default(),
             luck: self.seed,
             luck_changes: Vec::new(),
             script: None,
@@ -69,7 +70,7 @@ impl Expansion<'_> {
     /// other draws.
     fn rng(&self, topic: &str, name: &str) -> Rng {
         let key = mix(hash_bytes(topic.as_bytes()), hash_bytes(name.as_bytes()));
-        Rng::new(mix(self.seed.0, Purpose::Expansion.of(key)))
+        Rng::new(mix(salted(self.seed.0), Purpose::Expansion.of(key)))
     }
 
     /// Whether this seed uses a kind of fault that `percent` of seeds do.

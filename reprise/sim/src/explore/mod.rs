@@ -83,7 +83,7 @@ impl PreparedRun {
 impl Search {
     /// A search that knows nothing but the shares with which an earlier one ended.
     pub fn new<S: System>(Profile(rules): Profile, seed: Seed, shares: &Shares) -> Search {
-        let mut rng = Rng::new(mix(seed.0, Purpose::Expansion.of(0)));
+        let mut rng = Rng::new(mix(reprise_plan::salted(seed.0), Purpose::Expansion.of(0)));
         let catalog = catalog::<S>();
         let mut strategy = Strategy::new(rules.clone(), catalog.clone(), Seed(rng.next_u64()));
         strategy.set_shares(shares);

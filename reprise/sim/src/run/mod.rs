@@ -31,7 +31,7 @@ use crate::{
 };
 use erased::{ProcessTable, Processes};
 use reprise_host::{ConnId, NodeId, Span};
-use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash};
+use reprise_plan::{Actor, Catalog, EventKind, Outcome, Plan, PlanError, TraceHash, salted};
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -110,7 +110,7 @@ fn attempt<S: System>(
     let os_shim = watcher.os_shim().ok_or_else(|| PlanError::new("system", advice))?;
     os_shim.begin_run();
     // These two last until the first event, for `System::new`.
-    os_shim.set_entropy(mix(plan.luck.0, Purpose::Entropy.of(0)));
+    os_shim.set_entropy(mix(salted(plan.luck.0), Purpose::Entropy.of(0)));
     os_shim.set_clocks(plan.starts_at, true_wall_time(plan.starts_at.as_micros()));
     let os_calls = Some(SimulatedOs::new(os_shim));
     let outcome = run_valid::<S>(catalog, plan, settings, watcher, foresight, horizon, os_calls);

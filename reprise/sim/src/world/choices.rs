@@ -104,7 +104,8 @@ fn biased(bits: u64, bias: &Bias, place: u64) -> u64 {
     const LEADING: u64 = 0xf << 60 | 0x7 << 50;
     let mut rng = Rng::new(mix(bits, bias.luck.0));
     // A turn may hold many requests, so the favourites repeat.
-    let key = mix(bias.luck.0, place % (1 + bias.luck.0 % 12));
+    let luck = reprise_plan::salted(bias.luck.0);
+    let key = mix(luck, place % (1 + luck % 12));
     let value = rng.next_u64();
     if !rng.percent(bias.percent) || key.is_multiple_of(3) {
         return value;

@@ -289,7 +289,7 @@ impl<'a> World<'a> {
     }
 
     pub fn set_luck(&mut self, luck: u64) {
-        self.luck = mix(luck, 0);
+        self.luck = mix(reprise_plan::salted(luck), 0);
         let sync_keeps_name = self.sim_settings.sync_keeps_name;
         for node in self.machine_ids() {
             let luck = self.key(Purpose::Sync, node.0.into());

@@ -100,7 +100,7 @@ impl Searcher {
             reference_plan: None,
             whole_calms: BTreeMap::new(),
             mode: goal.mode,
-            rng: Rng::with_seed(seed.0),
+            rng: Rng::with_seed(reprise_plan::salted(seed.0)),
             process: None,
             credit: 0.0,
             advance: 0.0,

@@ -207,6 +207,7 @@ impl<'a> Expansion<'a> {
     fn empty_plan(&self) -> Plan {
         Plan {
             note: String::new(),
+            expected: Default::default(),
             luck: self.seed,
             luck_changes: Vec::new(),
             script: None,
