@@ -132,7 +132,8 @@ pub enum Mode {
 pub struct Goal {
     /// The seeds, taken in order.
     pub seeds: SeedRange,
-    /// Whether the user named them. Then they are checked in every mode.
+    /// Whether the user named them, or asked for so many runs of both kinds. Then they are checked in
+    /// every mode.
     #[serde(default)]
     pub named_seeds: bool,
     /// Their profile. By default, the reference profile.
@@ -150,6 +151,9 @@ pub struct Goal {
     /// Whether those two limits end shrinking too. The time limit that a hunt has by default does not.
     #[serde(default)]
     pub limits_shrinking: bool,
+    /// Stop searching after so many runs, of seeds and short ones together. Only a local hunt can.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub runs: Option<u64>,
     /// Findings whose failures are counted, but end no search. The profile names them too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub ignore: Vec<IgnoredFinding>,
@@ -205,6 +209,7 @@ impl Goal {
             budget: None,
             time_limit: None,
             limits_shrinking: false,
+            runs: None,
             ignore: Vec::new(),
             declared: Vec::new(),
             waived: Vec::new(),

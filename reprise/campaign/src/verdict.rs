@@ -148,7 +148,7 @@ impl WorkDone<'_> {
     pub fn shortfall(&self) -> Option<String> {
         let WorkDone { goal, totals, counting, .. } = *self;
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
-        let has_limit = goal.budget.is_some() || goal.time_limit.is_some();
+        let has_limit = goal.budget.is_some() || goal.time_limit.is_some() || goal.runs.is_some();
         Some(if goal.base.is_some() && !self.is_compared {
             "is only a part of a comparison with a base; run `hunt --base` for the verdict".into()
         } else if goal.first && counting.iter().any(|it| goal.looks_for(&it.recorded_type())) {

@@ -69,9 +69,14 @@ impl Search {
         let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
         let each = if seeds_checked == 0 { Duration::ZERO } else { each };
         // However small its limit, a hunt makes a run.
-        let has_begun = seeds_checked + guided.runs + u64::from(self.in_flight) > 0;
+        let has_begun = self.runs_begun() > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
+            || self.goal.runs.is_some_and(|runs| self.runs_begun() >= runs)
             || self.has_found_enough()
+    }
+
+    fn runs_begun(&self) -> u64 {
+        self.totals.seeds_checked + self.totals.guided.runs + u64::from(self.in_flight)
     }
 
     fn has_found_enough(&self) -> bool {
@@ -94,6 +99,7 @@ impl Search {
     pub fn is_nearly_spent(&self) -> bool {
         let (cpu, elapsed) = self.used();
         self.goal.is_spent(cpu + cpu / 9, elapsed + elapsed / 9)
+            || self.goal.runs.is_some_and(|runs| self.runs_begun() >= runs - runs / 10)
     }
 
     /// The CPU time and the real time that count against the limits.
@@ -105,7 +111,8 @@ impl Search {
     /// How near the nearest limit is, from 0 to 1.
     pub fn done(&self) -> f64 {
         let (cpu, elapsed) = self.used();
-        self.goal.done(self.totals.seeds_done(), cpu, elapsed)
+        let runs = self.goal.runs.map_or(0.0, |runs| self.runs_begun() as f64 / runs as f64);
+        self.goal.done(self.totals.seeds_done(), cpu, elapsed).max(runs.min(1.0))
     }
 }
 
@@ -146,6 +153,14 @@ mod tests {
         search.finish_seed();
         (search.totals.seeds_checked, search.totals.cpu) = (1, Duration::from_secs(1));
         assert_eq!(drain(&mut search), [1, 2, 3]);
+    }
+
+    #[test]
+    fn a_limit_on_runs_counts_both_kinds_and_those_of_an_earlier_start() {
+        let goal = Goal { runs: Some(10), ..goal("0..100") };
+        let mut totals = Totals { seeds_checked: 2, ..Totals::default() };
+        totals.guided.runs = 5;
+        assert_eq!(drain(&mut Search::new(&goal, &[0..2].into(), &totals)), [2, 3, 4]);
     }
 
     #[test]

@@ -20,6 +20,7 @@ use reprise_campaign::{
 use reprise_driver::runner::{Build, Runner};
 use reprise_farm::api::{Client, Error, Key, Priority, Source, Status, Submission};
 use reprise_plan::{Catalog, Seed};
+use std::num::NonZero;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -35,10 +36,14 @@ pub struct Args {
     /// Stop searching and shrinking after this much CPU time, counted over all cores
     #[arg(long, value_name = "CORE_SECONDS", value_parser = seconds, allow_hyphen_values = true)]
     budget: Option<Duration>,
-    /// Stop searching and shrinking after this long [default: search for 40, unless --seeds or
-    /// --budget is given]
+    /// Stop searching and shrinking after this long [default: search for 40, unless --seeds,
+    /// --budget or --runs is given]
     #[arg(long, value_name = "N", value_parser = seconds, allow_hyphen_values = true)]
     seconds: Option<Duration>,
+    /// Stop searching after so many runs, however long they take. The hunt begins at seed 0 and makes
+    /// 200 short runs for each seed, so with one job and the same corpus it repeats exactly
+    #[arg(long, value_name = "N", conflicts_with = "farm", allow_hyphen_values = true)]
+    runs: Option<NonZero<u64>>,
     /// Stop at the first bug, after shrinking it
     // Answers as soon as one bug is shrunk. Off because it leaves other bugs unfound. Use it while
     // fixing, or to time a search. The gain was not measured. See
@@ -79,7 +84,7 @@ pub struct Args {
         conflicts_with_all = [
             "seeds", "budget", "seconds", "first", "no_shrink", "profile", "patches", "build", "package",
             "detach", "background", "guided", "blind", "isolated", "properties", "ignore", "system",
-            "optimised",
+            "optimised", "runs",
         ]
     )]
     resume: Option<Option<String>>,
@@ -381,7 +386,18 @@ fn submit<'a>(
 }
 
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
-    let unlimited = args.seeds.is_none() && args.budget.is_none() && !args.background;
+    let is_counted = args.seeds.is_some() || args.runs.is_some();
+    let unlimited = !is_counted && args.budget.is_none() && !args.background;
+    let seeds = match (args.seeds, args.runs) {
+        (Some(seeds), _) => seeds,
+        (None, Some(_)) => SeedRange::new(0, u64::MAX)?,
+        (None, None) => fresh_seeds()?,
+    };
+    let (mode, named_seeds) = match args.search.mode(args.seeds.is_some()) {
+        // A mixed hunt takes turns by CPU time, and a guided hunt of named seeds does by count.
+        Mode::Mixed if args.runs.is_some() => (Mode::Guided, true),
+        mode => (mode, args.seeds.is_some()),
+    };
     let to_ignore = args
         .ignore
         .iter()
@@ -392,17 +408,18 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
 
     let mut goal = Goal {
-        named_seeds: args.seeds.is_some(),
+        named_seeds,
         profile,
-        mode: args.search.mode(args.seeds.is_some()),
+        mode,
         isolated: args.search.isolated,
         budget: args.budget,
         time_limit: args.seconds.or(unlimited.then_some(DEFAULT_TIME)),
         limits_shrinking: args.budget.or(args.seconds).is_some(),
+        runs: args.runs.map(NonZero::get),
         first: args.first,
         shrink: !args.no_shrink,
         recheck: true,
-        ..Goal::new(args.seeds.map_or_else(fresh_seeds, Ok)?)
+        ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
     add_declared_bugs(&mut goal, &build, args.jobs)?;

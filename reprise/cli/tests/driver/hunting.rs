@@ -57,6 +57,24 @@ fn fresh_seeds_differ_each_time_and_a_limit_ends_the_hunt() {
 }
 
 #[test]
+fn a_hunt_for_so_many_runs_makes_exactly_those_and_the_same_ones_each_time() {
+    for (search, seeds, short_runs) in [("", 2, 248), ("--guided", 0, 250), ("--blind", 250, 0)] {
+        let hunt = || {
+            let workdir = Workdir::new();
+            workdir.write("brief.toml", "duration = \"2s\"");
+            let words = format!("hunt --build CLEAN --profile brief.toml --runs 250 -j1 {search}");
+            workdir.json(0, &words)
+        };
+        let (first, second) = (hunt(), hunt());
+        assert!(first["seeds_checked"] == seeds && first["guided_runs"] == short_runs, "{first:#}");
+        assert_eq!(first["first_seed"], "0");
+        for counts in ["stats", "coverage"] {
+            assert_eq!(first[counts], second[counts], "{search}");
+        }
+    }
+}
+
+#[test]
 fn the_largest_seeds_are_recorded_like_any_others() {
     let workdir = Workdir::new();
     workdir.profile("panic.toml", &["die_by_panic"]);
