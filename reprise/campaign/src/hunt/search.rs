@@ -160,7 +160,7 @@ mod tests {
         let goal = Goal { runs: Some(10), ..goal("0..100") };
         let mut totals = Totals { seeds_checked: 2, ..Totals::default() };
         totals.guided.runs = 5;
-        assert_eq!(drain(&mut Search::new(&goal, &[0..2].into(), &totals)), [2, 3, 4]);
+        assert_eq!(drain(&mut Search::new(&goal, &[0..1, 2..3].into(), &totals)), [1, 3, 4]);
     }
 
     #[test]
