@@ -1,6 +1,6 @@
 //! `cargo xtask`: benchmarks, long campaigns and other automation, one command a file.
 //!
-//! The commands run `reprise` as a script would, so they can measure an older version of it too.
+//! The benchmarks run `reprise` as a script would, so they can measure an older version of it too.
 
 mod bench_shrink;
 mod bench_verify;
@@ -17,6 +17,7 @@ mod mutants;
 mod packages;
 mod pinned_zoo;
 mod release;
+mod replan;
 mod search_cost;
 mod shell;
 mod tutorial;
@@ -56,6 +57,8 @@ enum Command {
     Packages,
     /// Make an archive of the programs, for machines that have no Rust
     Release(release::Args),
+    /// Rewrite the saved plans that no longer show, under a quarter of lucks, what they are kept for
+    Replan(replan::Args),
     /// Follow the tutorial, and check that it works
     Tutorial(tutorial::Args),
 }
@@ -76,6 +79,7 @@ fn main() -> anyhow::Result<()> {
         Command::Mutants(args) => mutants::run(&args),
         Command::Packages => packages::run(),
         Command::Release(args) => release::run(&args),
+        Command::Replan(args) => replan::run(&args),
         Command::Tutorial(args) => tutorial::run(&args),
     }
 }

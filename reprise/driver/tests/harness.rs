@@ -53,6 +53,28 @@ fn a_failing_seed_is_shrunk_explained_and_fit_to_be_a_regression() {
 }
 
 #[test]
+fn a_regression_that_no_longer_reaches_its_probe_proves_nothing() {
+    let regressions = tempfile::tempdir().unwrap();
+    let expecting = |probe: &str| {
+        let plan = serde_json::json!({
+            "expected": { "probes": [probe] },
+            "luck": "1", "calm_at": "1s", "calm_for": "10s", "faults": [],
+            "workload": {
+                "clients": 2, "mix": { "take": 1 }, "keys": 1, "key_skew": 1, "rate": 20,
+                "value_bytes_min": 0, "value_bytes_max": 0,
+            },
+        });
+        std::fs::write(regressions.path().join("quiet.json"), plan.to_string()).unwrap();
+        testbed().check_regressions(regressions.path())
+    };
+    assert_eq!(expecting("leader.handed_out"), 1);
+    for probe in ["boot.torn_record", "a.deleted_probe"] {
+        let report = complaint(|| expecting(probe));
+        assert!(report.contains(&format!("quiet.json reaches {probe} under none")), "{report}");
+    }
+}
+
+#[test]
 fn nondeterminism_and_crashes_fail_a_test_as_they_would_a_hunt() {
     let report = complaint(|| testbed_with("leak_heap_address").check_seeds(0..4));
     assert!(report.contains("NONDETERMINISM"), "{report}");

@@ -1,4 +1,5 @@
-//! The store's open bugs, as it declares them.
+//! The store's open bugs, as it declares them. If one stops showing and is not fixed, run
+//! `cargo xtask replan`.
 
 use crate::run;
 use chainkv_sim::ChainKv;
@@ -29,9 +30,15 @@ fn each_undeclared_bug_still_shows() {
     for path in std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
         let plan = Plan::from_json(&std::fs::read_to_string(&path).unwrap()).unwrap();
         let mut lucks = [plan.luck].into_iter().chain((0..32).map(Seed));
-        let shown = lucks.find_map(|luck| run::<ChainKv>(&Plan { luck, ..plan.clone() }).violation);
-        let shown = shown.map(|it| it.property).unwrap_or_default();
-        assert!(["availability", "efficiency", "liveness"].contains(&&*shown), "{path:?}: {shown}");
+        let shown = lucks.any(|luck| {
+            let outcome = run::<ChainKv>(&Plan { luck, ..plan.clone() });
+            let Some(violation) = outcome.violation else { return false };
+            let is_slowness =
+                ["availability", "efficiency", "liveness"].contains(&&*violation.property);
+            assert!(is_slowness, "{path:?}: {violation:?}");
+            plan.expected.ends_with(Some(&violation.into()))
+        });
+        assert!(shown, "{path:?} no longer shows {:?}", plan.expected);
     }
 }
 

@@ -75,7 +75,8 @@ fn split_at_random(lab: &mut Lab, random: &mut Rng, mut machines: Vec<usize>) {
 fn two_processes_of_one_node_never_make_two_histories() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
         let (spares, mut counter) = ([3, 4].map(|node| lab.add_machine(node)), Counter::default());
         lab.start(&spares);
         lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
@@ -112,7 +113,8 @@ fn two_processes_of_one_node_never_make_two_histories() {
 fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
         let mut counter = Counter::default();
         // Only two disks are ever harmed, so each chain keeps an intact replica.
         let mut old_disks = vec![(3, lab.disk(3)), (4, lab.disk(4))];
@@ -170,7 +172,8 @@ fn what_a_recovered_cluster_acknowledges_outlasts_every_old_disk() {
 fn one_intact_replica_is_enough_however_many_recoveries_the_others_missed() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
         let (mut old_disks, mut count) = (Vec::new(), 0);
         lab.slow_down(Span::millis([1, 10, 60][random.usize(..3)]));
         for _ in 0..8 {
@@ -208,7 +211,8 @@ fn one_intact_replica_is_enough_however_many_recoveries_the_others_missed() {
 fn a_recovery_whose_start_is_lost_makes_no_disk_give_up_a_count() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), Rng::with_seed(reprise::plan::salted(seed)));
         let (mut machines, mut counter) = (ALL.to_vec(), Counter::default());
         random.shuffle(&mut machines);
         counter.finish(&mut lab, 0);

@@ -315,7 +315,8 @@ fn an_intact_replica_that_restarts_after_hearing_of_the_five_keeps_its_write() {
 fn no_order_of_wipes_and_replacements_loses_a_count() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), fastrand::Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), fastrand::Rng::with_seed(reprise::plan::salted(seed)));
         let (spares, mut counter) =
             ([2, 3, 4].map(|node| lab.add_machine(node)), Counter::default());
         let mut present = ALL;

@@ -100,7 +100,8 @@ fn histories(lab: &mut Lab) -> [[std::sync::Arc<Memory>; 5]; 4] {
 fn one_choice_ends_any_mixture_of_histories_and_destroys_none() {
     let mut splits = 0;
     for seed in 0..150 {
-        let (mut lab, mut random) = (Lab::founded(seed), fastrand::Rng::with_seed(reprise::plan::salted(seed)));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), fastrand::Rng::with_seed(reprise::plan::salted(seed)));
         let histories = histories(&mut lab);
         // The fifth stands for an empty disk.
         let mixture = ALL.map(|_| random.usize(..5));

@@ -7,8 +7,8 @@ use crate::test::error::Error;
 use crate::test::project::Project;
 use crate::test::teller::Teller;
 use crate::test::{LiveStory, Story};
-use crate::triage::{BuildOracle, TriageError, shrink};
-use reprise_plan::{FailureKind, Outcome, Plan, Seed};
+use crate::triage::{BuildOracle, TriageError, shrink, with_luck};
+use reprise_plan::{Catalog, FailureKind, Outcome, Plan, Seed};
 use std::fs;
 use std::num::NonZero;
 use std::ops::Range;
@@ -18,6 +18,8 @@ use std::sync::OnceLock;
 /// Any edit shifts the schedule, so a plan that ran only under its own luck would soon miss its
 /// bug.
 const LUCKS: usize = 8;
+/// A plan that reaches its probes under a quarter of lucks misses them under so many once in 10^8 times.
+const LUCKS_MAX: usize = 64;
 /// Tests run side by side, so each takes only a few cores.
 const JOBS: usize = 4;
 
@@ -178,16 +180,37 @@ impl Simulation {
 
     /// Checks every `.json` plan in a directory, under its own luck and seven others, and returns
     /// how many plans there were. `reprise verify --save` writes such plans.
+    ///
+    /// This also panics if a plan names probes under `expected`, and no run of it reaches them all,
+    /// even under more lucks. Such a plan has stopped testing what it was saved for.
     #[track_caller]
     pub fn check_regressions(&self, directory: impl AsRef<Path>) -> usize {
         let replay = || {
             let plans = read_plans(directory.as_ref())?;
-            self.check(plans.len() * LUCKS, |_, number| {
-                let Case { name, plan } = &plans[number / LUCKS];
-                let plan = crate::triage::with_luck(plan, (number % LUCKS) as u64);
-                Ok(Case { name: format!("{name} under luck {}", plan.luck), plan })
-            })?;
-            Ok(plans.len())
+            let catalog = Project::of(&self.source)?.catalog;
+            let mut left = Vec::from_iter(&plans);
+            for first_luck in (0..LUCKS_MAX).step_by(LUCKS) {
+                let outcomes = self.check(left.len() * LUCKS, |_, number| {
+                    let Case { name, plan } = left[number / LUCKS];
+                    let plan = with_luck(plan, (first_luck + number % LUCKS) as u64);
+                    Ok(Case { name: format!("{name} under luck {}", plan.luck), plan })
+                })?;
+                let mut by_plan = outcomes.chunks(LUCKS);
+                left.retain(|case| {
+                    let outcomes = by_plan.next().expect("each plan has its runs");
+                    !outcomes
+                        .iter()
+                        .any(|outcome| reaches_its_probes(&case.plan, &catalog, outcome))
+                });
+                if left.is_empty() {
+                    return Ok(plans.len());
+                }
+            }
+            let stale = left.iter().map(|Case { name, plan }| {
+                let probes = plan.expected.probes.join(" and ");
+                format!("{name} reaches {probes} under none of {LUCKS_MAX} lucks")
+            });
+            Err(Error::Vacuous(Vec::from_iter(stale).join(";\n")))
         };
         self.or_panic(replay())
     }
@@ -256,6 +279,13 @@ fn read_plans(directory: &Path) -> Result<Vec<Case>, Error> {
         }
     };
     paths.iter().map(read).collect()
+}
+
+fn reaches_its_probes(plan: &Plan, catalog: &Catalog, outcome: &Outcome) -> bool {
+    plan.expected.probes.iter().all(|name| {
+        let mut counts = catalog.probes.iter().zip(&outcome.probe_hits);
+        counts.any(|(probe, &hits)| probe.name == *name && hits > 0)
+    })
 }
 
 const WIDTH: usize = 110;

@@ -60,16 +60,24 @@ pub fn run_lucks(
 /// luck. It has the same faults, with more room around them.
 pub fn harden(oracle: &dyn Oracle, plan: &Plan) -> Result<Hardened, TriageError> {
     let original = oracle.run(plan)?.failure.ok_or(TriageError::Passes)?;
-    let hardener = Hardener { oracle, is_sought: &|run| shows(&original, &run.failure) };
-    let score = |plan: Plan| -> Result<Hardened, TriageError> {
-        Ok(Hardened { failures: hardener.count(&plan, 1..Hardened::LUCKS + 1)?, plan })
+    let same = |failure: &Option<Failure>| shows(&original, failure);
+    let score = |plan: &Plan| -> Result<Hardened, TriageError> {
+        let results = try_lucks(oracle, plan, 1..Hardened::LUCKS + 1)?;
+        Ok(Hardened { plan: plan.clone(), failures: results.iter().filter(|it| same(it)).count() })
     };
-    let mut best = score(plan.clone())?;
+    let mut best = score(plan)?;
     for generation in 0..GENERATIONS {
         if best.failures == Hardened::LUCKS as usize {
             break;
         }
-        for plan in hardener.candidates(&best.plan, generation)? {
+        let numbers = generation * VARIATIONS..(generation + 1) * VARIATIONS;
+        let plans: Vec<_> = numbers.map(|n| vary(&best.plan, oracle.catalog(), n)).collect();
+        let runs = run_all(oracle, &plans)?.runs;
+        let failing = runs
+            .iter()
+            .zip(&plans)
+            .filter(|(run, _)| run.as_ref().is_some_and(|run| same(&run.failure)));
+        for (_, plan) in failing.take(CANDIDATES) {
             let candidate = score(plan)?;
             if candidate.failures > best.failures {
                 best = candidate;
@@ -77,29 +85,4 @@ pub fn harden(oracle: &dyn Oracle, plan: &Plan) -> Result<Hardened, TriageError>
         }
     }
     Ok(best)
-}
-
-/// The two steps of hardening, for any property of a run.
-pub struct Hardener<'a> {
-    /// The build.
-    pub oracle: &'a dyn Oracle,
-    /// Whether a run shows what the plan is for.
-    pub is_sought: &'a (dyn Fn(&Run) -> bool + Sync),
-}
-
-impl Hardener<'_> {
-    /// Under how many of some numbered lucks a plan's run is sought.
-    pub fn count(&self, plan: &Plan, lucks: Range<u64>) -> Result<usize, TriageError> {
-        let runs = run_lucks(self.oracle, plan, lucks)?;
-        Ok(runs.iter().filter(|run| (self.is_sought)(run)).count())
-    }
-
-    /// The first few of a generation's variations of a plan whose runs are sought.
-    pub fn candidates(&self, parent: &Plan, generation: u64) -> Result<Vec<Plan>, TriageError> {
-        let numbers = generation * VARIATIONS..(generation + 1) * VARIATIONS;
-        let plans: Vec<_> = numbers.map(|n| vary(parent, self.oracle.catalog(), n)).collect();
-        let runs = run_all(self.oracle, &plans)?.runs.into_iter().zip(plans);
-        let sought = runs.filter(|(run, _)| run.as_ref().is_some_and(self.is_sought));
-        Ok(sought.map(|(_, plan)| plan).take(CANDIDATES).collect())
-    }
 }

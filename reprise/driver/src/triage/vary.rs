@@ -53,7 +53,7 @@ pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
 }
 
 /// Variation `number` of a plan. It never has a shorter calm, or faults of another kind.
-pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
+pub fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     let mut varied = reroll(plan, number);
     let rng = &mut KeyedRng::new(varied.luck, number);
     if rng.one_in(8) {
