@@ -7,6 +7,7 @@
 
 mod catalog;
 mod choices;
+mod departure;
 mod expected;
 mod failure;
 mod fault;
@@ -27,6 +28,7 @@ mod workload;
 
 pub use catalog::{Catalog, DeclaredBug, FaultChoice, Setting, SiteInfo};
 pub use choices::{Bias, Choices, Turn};
+pub use departure::Departure;
 pub use expected::Expected;
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};

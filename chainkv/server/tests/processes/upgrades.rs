@@ -58,7 +58,8 @@ fn a_directory_of_format_1_is_refused_and_then_converted_with_every_key_and_id()
     assert_unable(&run(&folder, "convert 3.toml data/3"), "move it away");
     std::fs::rename(folder.path().join("data"), folder.path().join("old")).unwrap();
     assert_unable(&run(&folder, "restore 3.toml old/3"), "`manifest` is missing");
-    let _nodes = recover_after(&folder, port, "convert 3.toml old/3");
+    assert_unable(&run(&folder, "convert 3.toml old/3"), "was not given");
+    let _nodes = recover_after(&folder, port, "convert 3.toml old/3 old/0 old/1 old/2 old/4");
     assert_has_every_key_and_id(port);
 }
 
@@ -72,7 +73,8 @@ fn the_chosen_history_is_served_though_four_abandoned_directories_are_further() 
         assert!(shown.contains(line), "{shown}");
     }
     let port = free_ports(5);
-    let _nodes = recover_after(&folder, port, "convert 0.toml recovered/0");
+    // The other members of that history are gone.
+    let _nodes = recover_after(&folder, port, "convert --salvage 0.toml recovered/0");
     assert_eq!(read(port + 4, "GET key"), "recovered");
 }
 
@@ -121,16 +123,31 @@ fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
     assert_has_all_of_format_2(port);
 }
 
-#[test]
-fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
-    let (folder, port) = (unpack("format-3.tar.gz", &["data", "backup"]), free_ports(5));
+/// The second start finds files of both formats in each directory.
+fn assert_directories_and_backup_open(archive: &str) {
+    let (folder, port) = (unpack(archive, &["data", "backup"]), free_ports(5));
     for _ in 0..2 {
         let _nodes = start(&folder, port);
         assert_has_all_of_format_2(port);
     }
+    std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
+    let nodes = start(&folder, port);
+    assert_has_all_of_format_2(port);
+    drop(nodes);
+
     std::fs::remove_dir_all(folder.path().join("data")).unwrap();
     let _nodes = recover_after(&folder, port, "restore 2.toml backup");
     assert_has_all_of_format_2(port);
+}
+
+#[test]
+fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
+    assert_directories_and_backup_open("format-3.tar.gz");
+}
+
+#[test]
+fn directories_and_a_backup_of_format_4_have_every_key_and_id() {
+    assert_directories_and_backup_open("format-4.tar.gz");
 }
 
 #[test]
