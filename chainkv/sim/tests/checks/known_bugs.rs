@@ -5,6 +5,7 @@ use crate::run;
 use chainkv_sim::ChainKv;
 use reprise::plan::{Plan, Seed};
 use reprise::{Profile, System, catalog, expand};
+use std::path::Path;
 
 #[test]
 fn each_declared_bug_still_shows_and_reaches_its_probes() {
@@ -26,19 +27,29 @@ fn each_declared_bug_still_shows_and_reaches_its_probes() {
 /// A hunt reports these, since declaring them would hide other bugs.
 #[test]
 fn each_undeclared_bug_still_shows() {
-    let folder = concat!(env!("CARGO_MANIFEST_DIR"), "/known-bugs/undeclared");
-    for path in std::fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
+    assert_each_shows("undeclared", 32);
+}
+
+/// These need races that no plan can decide, and show under only a few lucks in a hundred.
+#[test]
+fn each_rare_bug_still_shows() {
+    assert_each_shows("undeclared/rare", 1_024);
+}
+
+/// Each plan in the folder must fail as it expects, under its own luck or one of so many others.
+fn assert_each_shows(folder: &str, lucks: u64) {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("known-bugs").join(folder);
+    let paths = folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.is_file()) {
         let plan = Plan::from_json(&std::fs::read_to_string(&path).unwrap()).unwrap();
-        let mut lucks = [plan.luck].into_iter().chain((0..32).map(Seed));
-        let shown = lucks.any(|luck| {
+        let is_shown = [plan.luck].into_iter().chain((0..lucks).map(Seed)).any(|luck| {
             let outcome = run::<ChainKv>(&Plan { luck, ..plan.clone() });
             let Some(violation) = outcome.violation else { return false };
-            let is_slowness =
-                ["availability", "efficiency", "liveness"].contains(&&*violation.property);
-            assert!(is_slowness, "{path:?}: {violation:?}");
+            let slowness = ["availability", "efficiency", "liveness"];
+            assert!(slowness.contains(&&*violation.property), "{path:?}: {violation:?}");
             plan.expected.ends_with(Some(&violation.into()))
         });
-        assert!(shown, "{path:?} no longer shows {:?}", plan.expected);
+        assert!(is_shown, "{path:?} no longer shows {:?}", plan.expected);
     }
 }
 
