@@ -1,6 +1,6 @@
 //! `cargo xtask`: benchmarks, long campaigns and other automation, one command a file.
 //!
-//! The commands run `reprise` as a script would, so they can measure an older version of it too.
+//! The benchmarks run `reprise` as a script would, so they can measure an older version of it too.
 
 mod bench_shrink;
 mod bench_verify;
@@ -18,6 +18,7 @@ mod packages;
 mod pinned_systems;
 mod pinned_zoo;
 mod release;
+mod replan;
 mod search_cost;
 mod shell;
 mod tutorial;
@@ -59,6 +60,8 @@ enum Command {
     PinnedSystems(pinned_systems::Args),
     /// Make an archive of the programs, for machines that have no Rust
     Release(release::Args),
+    /// Rewrite the saved plans that no longer show, under a quarter of lucks, what they are kept for
+    Replan(replan::Args),
     /// Follow the tutorial, and check that it works
     Tutorial(tutorial::Args),
 }
@@ -80,6 +83,7 @@ fn main() -> anyhow::Result<()> {
         Command::Packages => packages::run(),
         Command::PinnedSystems(args) => pinned_systems::run(&args),
         Command::Release(args) => release::run(&args),
+        Command::Replan(args) => replan::run(&args),
         Command::Tutorial(args) => tutorial::run(&args),
     }
 }

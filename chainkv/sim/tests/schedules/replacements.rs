@@ -324,7 +324,8 @@ fn a_replacement_that_has_served_may_be_one_of_two_disks_lost_in_a_power_cut() {
 fn no_order_of_wipes_and_replacements_loses_a_count() {
     for seed in seeds() {
         println!("seed {seed}");
-        let (mut lab, mut random) = (Lab::founded(seed), fastrand::Rng::with_seed(seed));
+        let (mut lab, mut random) =
+            (Lab::founded(seed), fastrand::Rng::with_seed(reprise::plan::salted(seed)));
         let (spares, mut counter) =
             ([2, 3, 4].map(|node| lab.add_machine(node)), Counter::default());
         let mut present = ALL;

@@ -5,7 +5,7 @@
 //! restores some load.
 
 use crate::triage::timeline;
-use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target};
+use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target, salted};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
@@ -21,7 +21,7 @@ pub(crate) struct KeyedRng {
 
 impl KeyedRng {
     pub fn new(luck: Seed, number: u64) -> KeyedRng {
-        KeyedRng { key: xxh3_64_with_seed(&number.to_le_bytes(), luck.0), count: 0 }
+        KeyedRng { key: xxh3_64_with_seed(&number.to_le_bytes(), salted(luck.0)), count: 0 }
     }
 
     pub fn roll(&mut self) -> u64 {
@@ -53,7 +53,7 @@ pub(crate) fn reroll(plan: &Plan, number: u64) -> Plan {
 }
 
 /// Variation `number` of a plan. It never has a shorter calm, or faults of another kind.
-pub(crate) fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
+pub fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     let mut varied = reroll(plan, number);
     let rng = &mut KeyedRng::new(varied.luck, number);
     if rng.one_in(8) {
