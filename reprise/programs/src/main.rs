@@ -42,6 +42,10 @@ static ALLOCATOR: reprise::Allocator = reprise::Allocator;
 fn main() {
     reprise::plan::fix_salt(option_env!("REPRISE_SALT"));
     let arguments: Vec<_> = std::env::args_os().skip(1).collect();
+    if let Err(problem) = reprise_linux::check_address_layout() {
+        eprintln!("{problem}");
+        exit(2)
+    }
     let result = match (bundle::own(), &arguments[..]) {
         (None, [command, file, build, cache]) if command == "pack" => {
             pack::pack(Path::new(file), Path::new(build), Path::new(cache))
