@@ -29,7 +29,7 @@ Rolls of other lineages count as follows.
 | Is known only from the recovery that was to begin it | It asks for its signatures. |
 | Is any other | It refuses the five. |
 
-The code is `find_quorum` in `protocol/reconfiguration/quorum.rs`, and `lacking` in `seat.rs`. The proposer, the decision to propose and `wait` all call it.
+The code is `find_quorum` in `quorum.rs`. The proposer, the decision to propose and `wait` all call it.
 
 ## Why it is safe
 **Assumptions.** A seat never goes back, and at most one process uses it at a time. A seat may be lost, damaged or copied, and is then that of a new machine. No process is cloned.

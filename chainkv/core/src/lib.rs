@@ -34,6 +34,7 @@ mod links;
 mod message;
 mod processes;
 mod protocol;
+mod quorum;
 mod replica;
 mod seat;
 mod settings;
@@ -55,7 +56,8 @@ pub use message::{
     Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
 pub use processes::Processes;
-pub use protocol::{NoQuorum, Quorum, Role, Wait, find_quorum, next_era};
+pub use protocol::{Role, Wait};
+pub use quorum::{NoQuorum, Quorum, find_quorum, next_era};
 pub use replica::Replica;
 pub use seat::{Origin, Roll, Seat};
 pub use settings::{SettingError, SettingInfo, Settings};

@@ -7,13 +7,11 @@
 //! - Before it answers a CONFIRM, it adds the signatures of that chain's members to its seat's *roll*.
 //! - Once it knows that the chain has committed, it drops all earlier signatures from the roll.
 //!
-//! [`lacking`] holds the rolls against the seats. `journal/the-roll.md` has the whole argument.
+//! `quorum.rs` holds the rolls against the seats.
 
-use crate::chain::{NodeSet, all_nodes};
 use crate::codec::{self, layout};
-use crate::{BootId, Chain, Epoch, Lineage, LineageId, Member};
+use crate::{BootId, Chain, Epoch, LineageId, Member};
 use alloc::vec::Vec;
-use reprise_host::NodeId;
 
 /// The layout of a stored seat.
 const VERSION: u8 = 1;
@@ -130,69 +128,7 @@ impl Seat {
         self.rolls.iter().filter_map(Roll::highest_epoch).max().unwrap_or_default()
     }
 
-    fn has_signed(&self, boot: BootId, epoch: Epoch) -> bool {
+    pub(crate) fn has_signed(&self, boot: BootId, epoch: Epoch) -> bool {
         self.signed.iter().any(|&(own_boot, signed)| own_boot == boot && signed >= epoch)
     }
-}
-
-/// The nodes that keep these machines from going on in `lineage`: another machine of each may hold the
-/// newest writes, or its own has served in another history.
-///
-/// If all five are here and none is lacking, they include every member of the newest chain. They
-/// include those of the latest chain that is known to have committed. One of those confirmed the next
-/// chain that started, and so asks for its members, and so on.
-pub(crate) fn lacking(seats: &[(NodeId, &Seat)], lineage: &Lineage) -> NodeSet {
-    let own_origin = origin_of(lineage.id, seats);
-    if own_origin == Origin::Unproven {
-        // Nothing shows that these machines have any part in this data. They may all have copies.
-        return all_nodes().collect();
-    }
-    let mut lacking = NodeSet::default();
-    for (keeper, roll) in rolls(seats) {
-        let is_ancestor = lineage.ancestry().any(|id| id == roll.lineage);
-        let is_related = is_ancestor || roll.lineage == lineage.id;
-        if is_ancestor && own_origin != Origin::Recovery {
-            continue; // A recovery that has served has ended its ancestors.
-        }
-        if is_related || origin_of(roll.lineage, seats) == Origin::Recovery {
-            unanswered(roll, seats).for_each(|node| lacking.insert(node));
-        } else {
-            lacking.insert(keeper); // That history has served, and may be the later one.
-        }
-    }
-    lacking
-}
-
-/// Those of these nodes that may have served on other machines, in whatever lineage. If no seat has a
-/// roll, any may have.
-pub(crate) fn replaced(seats: &[(NodeId, &Seat)]) -> NodeSet {
-    let asked_for: NodeSet = rolls(seats).flat_map(|(_, roll)| unanswered(roll, seats)).collect();
-    let are_all_new = rolls(seats).next().is_none();
-    seats
-        .iter()
-        .map(|&(node, _)| node)
-        .filter(|&node| are_all_new || asked_for.contains(node))
-        .collect()
-}
-
-/// The nodes whose signatures on this roll are not outdated, and are in none of these seats.
-fn unanswered(roll: &Roll, seats: &[(NodeId, &Seat)]) -> impl Iterator<Item = NodeId> {
-    let origin = origin_of(roll.lineage, seats);
-    let is_unanswered = move |&&(process, epoch): &&(Member, Epoch)| {
-        let is_signer = |&(node, seat): &(NodeId, &Seat)| {
-            node == process.node && seat.has_signed(process.boot, epoch)
-        };
-        Origin::Commit(epoch) >= origin && !seats.iter().any(is_signer)
-    };
-    roll.signatures.iter().filter(is_unanswered).map(|(process, _)| process.node)
-}
-
-/// The most that any of these seats knows of a lineage.
-fn origin_of(lineage: LineageId, seats: &[(NodeId, &Seat)]) -> Origin {
-    let of_lineage = rolls(seats).filter(|(_, roll)| roll.lineage == lineage);
-    of_lineage.map(|(_, roll)| roll.origin).max().unwrap_or(Origin::Unproven)
-}
-
-fn rolls<'a>(seats: &[(NodeId, &'a Seat)]) -> impl Iterator<Item = (NodeId, &'a Roll)> {
-    seats.iter().flat_map(|&(node, seat)| seat.rolls.iter().map(move |roll| (node, roll)))
 }

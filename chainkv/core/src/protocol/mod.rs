@@ -23,7 +23,6 @@ mod room;
 mod timeouts;
 mod waits;
 
-pub use reconfiguration::quorum::{NoQuorum, Quorum, find_quorum, next_era};
 pub use report::Role;
 pub(crate) use timeouts::TICK;
 pub use waits::Wait;
@@ -33,6 +32,7 @@ use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
+use crate::quorum::has_three_voters;
 use crate::storage::{Incoming, SeatFile, Store};
 use crate::{
     Entry, Epoch, Member, Message, Position, Processes, RequestId, Route, Settings, Status,
@@ -45,7 +45,6 @@ use lineages::Lineages;
 use mend::Mending;
 use reads::{Read, Reads};
 use reconfiguration::Reconfiguration;
-use reconfiguration::quorum::has_three_voters;
 use replication::Membership;
 use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
 use room::{LogRoom, Room};
@@ -137,7 +136,10 @@ impl Protocol {
         match message {
             Message::Heartbeat { status, seat, processes } => {
                 self.on_heartbeat(io, from, status)?;
-                self.hear_seat(from, &status, seat, processes.as_deref());
+                if status.lineage.id == self.lineage().id {
+                    processes.iter().for_each(|processes| self.processes.merge(processes));
+                    self.hear_seat(from, status.boot, seat);
+                }
             }
             Message::Submit { entry, time_left_ms, is_urgent } => {
                 self.on_submit(io, entry, Span::millis(time_left_ms.into()), is_urgent)

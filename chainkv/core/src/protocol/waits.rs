@@ -2,9 +2,9 @@
 
 use super::Protocol;
 use super::lineages::TICKS_TO_LISTEN;
-use super::reconfiguration::quorum::{NoQuorum, can_be_forced, too_many_blank};
+use crate::Status;
 use crate::chain::{NodeSet, all_nodes};
-use crate::{Status, seat};
+use crate::quorum::{NoQuorum, can_be_forced, replaced, too_many_blank};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId};
 
@@ -105,7 +105,7 @@ impl Protocol {
         }
         let nodes = self.health.peers.heard(now).map(|(node, _)| node).chain([self.me.node]);
         let seats: Vec<_> = nodes.filter_map(|node| Some((node, self.heard_seat(node)?))).collect();
-        seat::replaced(&seats)
+        replaced(&seats)
     }
 }
 

@@ -4,7 +4,6 @@
 mod acceptor;
 mod patience;
 mod proposer;
-pub(super) mod quorum;
 mod selection;
 
 use super::Protocol;
@@ -13,11 +12,11 @@ use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, PROPOSAL_TIMEOUT, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
-use crate::{BootId, CheckEvent, NODES, Position, Processes, Seat, Slowness, Status};
+use crate::quorum::{AllBlank, NoQuorum, Quorum, can_be_forced, find_quorum};
+use crate::{BootId, CheckEvent, NODES, Position, Seat, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
 use proposer::{Phase, Proposal};
-use quorum::{NoQuorum, Quorum, can_be_forced, find_quorum};
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
 use smallvec::SmallVec;
 
@@ -36,8 +35,8 @@ pub(super) struct Reconfiguration {
     has_confirmed_fork: bool,
     /// The tick at which it last told a proposer that its copy had moved on.
     copy_reported_at: Option<u64>,
-    /// The seat that each peer last sent with a heartbeat, and its process then.
-    heard_seats: [Option<(BootId, Seat)>; NODES],
+    /// The seat that each peer last sent with a heartbeat.
+    heard_seats: [Option<Seat>; NODES],
 }
 
 impl Reconfiguration {
@@ -152,10 +151,8 @@ pub(crate) enum ForceError {
     Serving,
     #[error("these nodes hold data of different lineages; name only those of the one to keep")]
     Lineages,
-    #[error("all of these disks are blank, and an absent node may hold the data")]
-    BlankAndAbsent,
-    #[error("all of these disks are blank, and what they have copied may be a part of the data")]
-    BlankWithCopy,
+    #[error(transparent)]
+    AllBlank(#[from] AllBlank),
 }
 
 impl Protocol {
@@ -354,33 +351,16 @@ impl Protocol {
         find_quorum(&nodes, &self.processes, |node| self.heard_seat(node))
     }
 
-    /// The seat of the process that this node takes for `node`.
     pub(super) fn heard_seat(&self, node: NodeId) -> Option<&Seat> {
-        if node == self.me.node {
-            return Some(self.seat.get());
-        }
-        let (boot, seat) = self.reconfiguration.heard_seats[node.index()].as_ref()?;
-        self.is_latest_process(node, *boot).then_some(seat)
+        let heard = self.reconfiguration.heard_seats[node.index()].as_ref();
+        if node == self.me.node { Some(self.seat.get()) } else { heard }
     }
 
-    pub(super) fn hear_seat(
-        &mut self,
-        from: NodeId,
-        status: &Status,
-        seat: Option<Seat>,
-        processes: Option<&Processes>,
-    ) {
-        if status.lineage.id != self.lineage().id || !self.is_latest_process(from, status.boot) {
-            return;
+    /// A node may have two processes, and its seat must be of the one whose status counts.
+    pub(super) fn hear_seat(&mut self, from: NodeId, boot: BootId, seat: Option<Seat>) {
+        if self.health.peers.latest(from).is_some_and(|(status, _)| status.boot == boot) {
+            self.reconfiguration.heard_seats[from.index()] = seat;
         }
-        self.reconfiguration.heard_seats[from.index()] = seat.map(|seat| (status.boot, seat));
-        if let Some(processes) = processes {
-            self.processes.merge(processes);
-        }
-    }
-
-    fn is_latest_process(&self, node: NodeId, boot: BootId) -> bool {
-        self.health.peers.latest(node).is_some_and(|(status, _)| status.boot == boot)
     }
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.

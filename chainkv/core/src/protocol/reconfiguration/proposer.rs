@@ -2,11 +2,10 @@
 //! most advanced log, send CONFIRM, wait until any old lease has expired, and append START.
 //!
 //! A quorum is three voters, or all five nodes. Three voters include a running process from every
-//! earlier chain, and five whose seats answer the rolls include the intact replica. Either way, the quorum's most advanced
-//! log holds everything that was committed.
+//! earlier chain, and five whose seats answer the rolls include the intact replica.
+//! Either way, the quorum's most advanced log holds everything that was committed.
 
 use super::Reason;
-use super::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum, has_three_voters, next_era};
 use super::selection::{Report, is_ready, keep_tail, member, select_members};
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::io::{Io, Timer, info};
@@ -14,6 +13,7 @@ use crate::protocol::Protocol;
 use crate::protocol::health::Peers;
 use crate::protocol::lease::LEASE_WAIT;
 use crate::protocol::timeouts::{GRACE, PROPOSAL_TIMEOUT};
+use crate::quorum::{NoQuorum, Quorum, can_be_forced, find_quorum, has_three_voters, next_era};
 use crate::{
     Chain, CheckEvent, Entry, Epoch, Lineage, Member, Message, NODES, Position, Processes, Seat,
     Status,
