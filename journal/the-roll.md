@@ -50,6 +50,62 @@ An ancestor's rolls are ignored only once X has committed, since until then the 
 **What it does not cover.**
 
 - No machine among the five confirmed the recovery. Their bytes are those of a plain power cut.
+- An ancestor goes on after its child has served, because three of its processes were overlooked. A five that goes back to the child takes the ancestor for ended.
 - Seats go back, as with block-level images, and no other seat here knows of a later chain.
 
 If seats go back and no machine was replaced, the five still include the intact replica, as before.
+
+## The model
+`chainkv/core/tests/roll` runs the real `Seat`, `Processes`, `find_quorum` and `next_era`. It draws histories of 14 steps: restarts, power cuts, new machines, chain changes, recoveries, and CONFIRMs that arrive late. A change may stop at any stage, on any subset of its machines.
+After each step it offers every set of five machines in every lineage. It has no data: any machine may show a used disk of any lineage, which covers every wipe, rollback and copy.
+
+| Histories | Sets without the newest chain, refused | Accepted, though a machine had seen that lineage | Accepted, and undecidable | Plain power cuts that waited | Time |
+|--:|--:|--:|--:|--:|--:|
+| 2,000, in CI | 1.8 million | 0 | 15 | 0 of 8,342 | 2 s |
+SLOW
+
+It tells wrong rules apart. This is the first history in which each failed:
+
+| Rule | History |
+|---|--:|
+| 9fe8da5a's own `is_quorum`, compiled into the model once, with disks from after the first chain | 1 |
+| The roll, kept with the data | 1 |
+| A CONFIRM counts as a commit | 1 |
+| Members go on the roll only at the commit | 3 |
+| Signing at CONFIRM, which is safe but makes a plain power cut wait | 5 |
+| Rolls of other lineages are ignored | 10 |
+| Five take their epoch from their disks alone | 46 |
+
+The histories are drawn, not enumerated, and chain changes in them do not overlap. The hunts cover the messages.
+
+## Options
+| Choice | Rejected | Why |
+|---|---|---|
+| A roll names only a chain's members | The whole quorum | The induction needs only members, and a spare that is still copying then holds nothing up. |
+| A seat keeps only what it confirmed | Passing merged rolls on in each CONFIRM | The induction does not need it, and CONFIRM already names the members. |
+| Signatures are ordered by epoch, and five seal above their rolls | A counter of its own | A failed attempt could have the higher count, and ask for a replaced machine for nothing. |
+| One signature for each process, with its last epoch | One for each epoch; one for each boot | The first grows with each failed proposal. With the second, an image of a long-running machine passes for ever. |
+| Each write makes a new file | Two slots written in place | That needs no room, but an old copy that is written over the file would keep its time of birth. |
+| A read-only folder puts the seat with the data | Such a node answers no SEAL | That would stop clusters that the manual allows. A seat that is lost with the data signs for nothing, which is safe. |
+| Seats go in heartbeats, with under three voters | Learning the refusal from a proposal | Only the proposer would know it, and each try would seal all five. |
+| Eras stay | Relying on the rolls' epochs | A rollback of a whole machine takes its seat back too. |
+
+## Wrong guesses
+- *That a later CONFIRM has a later epoch.* A wiped disk can confirm a paused proposer's old chain. That lowered the epochs of signatures, which then looked outdated. A roll now keeps the higher. A second reader found this, and the model gained late CONFIRMs afterwards.
+- *That a seat could skip its rolls from before the present lineage.* A late CONFIRM reorders them. It only saved a wait within a moment of a recovery, so it was deleted.
+- *That the directory's lock guards the seat.* A hung process's directory can be renamed and made again. The seat now has a lock of its own.
+- *That all nodes would agree once they had the same seats.* They also differed in which processes they knew to be replaced, so those go in the heartbeat too.
+- *That the simulated Linux had times of birth.* It gave the time of the last write, so the real program took its own seat for a copy. It now reports none. A file system that does the same would make each restart of all five need `recover`.
+
+## The upgrade
+A machine's first seat is made from what format 4 knew (`old-formats/src/seat.rs`). Its place becomes its signature, its log's roster becomes a roll from the last chain that it joined, and `served` becomes a roll of that lineage.
+Format 4 let five directories move together, so a moved directory takes other names for all places, and five such agree with each other. That keeps its weakness for copies of five format-4 directories, at their first start only. One or two that move by hand during the upgrade need `recover`.
+Earlier formats knew nothing of machines, so their first rolls ask for none.
+
+## What it costs
+- A chain change writes each seat three times: at the SEAL beside the promise, before the confirmation, and after the commit. Only the second adds to an outage, by two syncs.
+- A directory that is moved by hand needs `recover` if under three voters run. `chainkv move` avoids that.
+- A container that loses its configuration's folder at each start needs `recover` after each restart of all five.
+- A power cut between a commit and the seats' note of it still asks for the machines of the chain before.
+- One case needs an operator less often. A machine that the last chain had already left out may now be replaced during a power cut.
+- The code is no shorter. `roster.rs`, the places and the three notes went, and `seat.rs`, its file and the upgrade came. `protocol/` fell from 7,668 lines to 7,655 with [the rule for overwriting](only-a-prefix-is-overwritten.md), but only because the 110 lines of `quorum.rs` moved out of it.
