@@ -40,7 +40,15 @@ Then a member of the chain that committed *w* is still safe. Its log has that ch
 It checks every write against every log once the tree is whole, so that later commits count against earlier answers. It takes 4 s.
 It assumes step 4 of the voters, and does not model the messages. `schedules/overwrites.rs` and the hunts cover those.
 
-MUTANTS
+It rejects each of these variants of the rule:
+
+| Variant | What the model finds |
+|---|---|
+| A START of voters is a mark at once. | A committed write is overwritten. |
+| Any other START closes the series before it at its last position. | The same |
+| A mark of any series counts. | The same |
+| A confirmed end counts though it ranks below the node's own log. | A member's write is overwritten. |
+| The mark must be above the write. | A prefix is not replaced freely. |
 
 ## Options
 | Option | Size | Outcome |
@@ -60,7 +68,7 @@ MUTANTS
 - The first write after a chain change waits for the START's commit. Gateways learn of a new head only then, so this matters only if the head stays the same.
 - A needless file is still possible without any lost disk. A head crashes with a write under way, the next chain logs nothing at all, all five restart, and the old head is left out of that chain. The same follows if a failover needs the vote of a process that has been in no chain since the last restart of all five. `status` then asks a person to look at one command.
 - A node whose *applied* writes are contradicted becomes blank, where it used to keep a duplicate and stay a used disk. Three such nodes need `recover`.
-- Old formats prove little. Each of their epochs is a series of its own, and a converted checkpoint knows only its last. A node that is several chains behind at the upgrade, and needs a snapshot, sets its data aside.
+- Old formats prove little. Each of their epochs is a series of its own, and a converted checkpoint knows only its last. A node fills in the rest from its own history, if that has the same START. One that is out of the chain at the upgrade has none, and sets its data aside if it needs a snapshot.
 
 ## Lineages
 A heartbeat has room for eight ancestors, so a disk that had missed nine recoveries was taken for unrelated. A node that hears such a disk now looks its lineage up in its own history, and names it in place of a distant ancestor.

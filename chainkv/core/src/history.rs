@@ -42,6 +42,14 @@ impl History {
         self.0.iter().rfind(|mark| mark.series == series).map(|mark| mark.position)
     }
 
+    /// Fills in the older series from another log's history. Two logs that have the first START of one series
+    /// have everything before it, though this one may have forgotten that, or had it in an earlier format.
+    pub(crate) fn complete_from(&mut self, other: &History) {
+        let Some(oldest) = self.0.first() else { return };
+        let shared = other.0.iter().position(|mark| mark.series == oldest.series);
+        self.0.splice(..0, other.0[..shared.unwrap_or(0)].iter().copied());
+    }
+
     /// Takes in the entry that follows `previous`, and gives that entry's mark.
     pub(crate) fn extend(&mut self, previous: Position, entry: &Entry) -> Mark {
         let position = entry.position_after(previous);

@@ -156,3 +156,19 @@ fn only_the_oldest_series_are_forgotten_and_those_are_not_settled() {
     assert!(forgotten.iter().all(|&mark| !history.settles(mark)));
     assert!(known.iter().all(|&mark| history.settles(mark)));
 }
+
+/// Two nodes upgrade with the same log, but only the first still has the epoch of the last write in it.
+#[test]
+fn a_checkpoint_of_an_earlier_format_settles_only_what_leads_to_a_shared_start() {
+    let at = |counter, index| Position { epoch: Epoch { counter, ..Epoch::default() }, index };
+    let (mut ours, mut theirs) = (History::default(), History::default());
+    let write = ours.begin(at(1, 10));
+    theirs.begin(at(2, 12));
+    theirs.complete_from(&ours);
+    assert!(!theirs.settles(write));
+
+    let chain = Chain { epoch: at(2, 11).epoch, members: Vec::new(), by_voters: false };
+    ours.extend(at(1, 10), &Entry::Start(chain));
+    theirs.complete_from(&ours);
+    assert!(theirs.settles(write));
+}

@@ -64,6 +64,7 @@ impl Store {
         self.log.released = None;
         let last = self.log.last();
         let mut theirs = theirs.clone();
+        theirs.complete_from(&self.history());
         // What an earlier lineage logged may have been committed only by the recovery.
         if let Some(end) = confirmed.filter(|&end| self.log.lineage().has_begun_by(end)) {
             theirs.confirm(end, last);

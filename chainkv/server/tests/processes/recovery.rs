@@ -1,7 +1,7 @@
 //! What `chainkv recover` says, and the nodes that return after it.
 
 use crate::harness::{
-    Process, chainkv, eventually, feed, field, free_ports, read, redis, signal, text,
+    Process, chainkv, eventually, feed, field, free_ports, read, redis, redis_cli, signal, text,
 };
 use crate::operating::{assert_unable, await_answers, on_ports, serve};
 use rustix::process::Signal;
@@ -226,4 +226,48 @@ fn an_order_that_is_answered_late_is_not_called_refused() {
     said.read_to_string(&mut words).unwrap();
     assert!(recover.0.wait().unwrap().success() && !words.contains("nothing was done"), "{words}");
     assert_eq!(read(nodes.port, "GET key"), "early");
+}
+
+#[test]
+fn status_fails_until_a_person_has_seen_writes_that_five_old_disks_went_on_without() {
+    const ALL: [u16; 5] = [0, 1, 2, 3, 4];
+    let mut nodes = Nodes::founded();
+    nodes.set(0, "early");
+    nodes.kill(&ALL);
+    let [data, images, originals] =
+        ["data", "images", "originals"].map(|it| nodes.folder.path().join(it));
+    assert!(Command::new("cp").arg("-a").args([&data, &images]).status().unwrap().success());
+    nodes.start(&ALL);
+    nodes.await_all_five();
+    let writes = r#"SET key "it's \"lost\"\n\xff"
+MULTI ID payment
+INCRBY alice 9
+TRANSFER alice bob 7
+EXEC
+"#;
+    assert!(feed(redis_cli(nodes.port).arg("-e"), writes).status.success());
+    let confirmed = read(nodes.port, "--no-raw MGET key alice bob");
+
+    nodes.kill(&ALL);
+    std::fs::rename(&data, &originals).unwrap();
+    std::fs::rename(&images, &data).unwrap();
+    nodes.start(&ALL);
+    nodes.await_all_five();
+    nodes.wipe(&[4]);
+    std::fs::rename(originals.join("4"), nodes.data(4)).unwrap();
+    nodes.start(&[4]);
+    eventually("it has rejoined", || field(nodes.port + 4, "voter") == "1");
+    let status = on_ports("status", nodes.port, "");
+    assert!(!status.status.success() && text(&status).contains("Node 4 has SET ASIDE WRITES"));
+
+    // The saved text is what a client would send.
+    let mut files = std::fs::read_dir(nodes.data(4)).unwrap().map(|file| file.unwrap().path());
+    let saved = files.find(|path| path.to_string_lossy().contains("/superseded.writes-")).unwrap();
+    let saved = std::fs::read_to_string(saved).unwrap();
+    let commands: String = saved.split_inclusive('\n').filter(|it| !it.starts_with('#')).collect();
+    std::fs::remove_file(nodes.data(4).join("superseded.unseen")).unwrap();
+    nodes.await_all_five();
+    assert_eq!(read(nodes.port, "GET key"), "early");
+    assert!(feed(redis_cli(nodes.port).arg("-e"), &commands).status.success());
+    assert_eq!(read(nodes.port, "--no-raw MGET key alice bob"), confirmed);
 }
