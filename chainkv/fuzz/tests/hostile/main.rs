@@ -2,6 +2,7 @@
 
 mod backups;
 mod clients;
+mod first_seats;
 mod formats;
 mod long_pipelines;
 mod long_values;

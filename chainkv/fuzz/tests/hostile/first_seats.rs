@@ -1,0 +1,81 @@
+//! The seats that machines make from directories which format 4 really wrote.
+
+use chainkv_core::{LineageId, NODES, NoQuorum, Processes, Seat, Settings, Status, find_quorum};
+use chainkv_fuzz::{Memory, config, unpack};
+use chainkv_old_formats::{Notes, first_seat};
+use reprise_host::NodeId;
+use std::sync::Arc;
+
+#[derive(Clone)]
+struct Machine {
+    disk: Arc<Memory>,
+    notes: Notes,
+}
+
+/// The five machines on which the directories were written.
+fn originals() -> [Machine; NODES] {
+    let mut disks = unpack("format-4.tar.gz", "data").map(Memory::of).into_iter();
+    std::array::from_fn(|node| {
+        let disk = disks.next().unwrap();
+        // A directory that has moved signs with the complement of the place in which it was written.
+        let moved = first_seat(&*disk, NodeId(node as u8), Notes::default()).unwrap();
+        let notes =
+            Notes { place: Some(!moved.signed[0].0.0), served: Some(moved.rolls[0].lineage) };
+        Machine { disk, notes }
+    })
+}
+
+/// The nodes that keep the upgraded five from forming a chain. Node 0 must have its data.
+fn refused(machines: &[Machine; NODES]) -> Vec<u8> {
+    let seat =
+        |node: usize| first_seat(&*machines[node].disk, NodeId(node as u8), machines[node].notes);
+    let seats: [Seat; NODES] = std::array::from_fn(|node| seat(node).unwrap());
+    let copy = Memory::of(machines[0].disk.files());
+    let disk = chainkv_core::recover(copy, &config(0, Settings::default())).unwrap();
+    let status =
+        Status { lineage: disk.lineage, last_position: disk.last_position, ..Status::default() };
+    let nodes: [_; NODES] = std::array::from_fn(|node| (NodeId(node as u8), &status));
+    match find_quorum(&nodes, &Processes::default(), |node| Some(&seats[node.index()])) {
+        Ok(_) => Vec::new(),
+        Err(NoQuorum::Replaced(nodes)) => {
+            (0..NODES as u8).filter(|&node| nodes.contains(NodeId(node))).collect()
+        }
+        Err(other) => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn five_need_no_operator_where_they_were_or_if_all_have_moved() {
+    let mut machines = originals();
+    assert_eq!(refused(&machines), []);
+    machines.iter_mut().for_each(|machine| machine.notes = Notes::default());
+    assert_eq!(refused(&machines), []);
+}
+
+#[test]
+fn a_wiped_machine_completes_five_but_a_new_one_does_not() {
+    let mut machines = originals();
+    machines[4].disk = Arc::default();
+    assert_eq!(refused(&machines), []);
+    machines[4].notes = Notes::default();
+    assert_eq!(refused(&machines), [4]);
+}
+
+#[test]
+fn three_copies_on_new_machines_complete_no_five() {
+    let mut machines = originals();
+    machines[2..].iter_mut().for_each(|machine| machine.notes = Notes::default());
+    assert!(refused(&machines).ends_with(&[2, 3, 4]));
+}
+
+#[test]
+fn a_machine_that_served_after_a_recovery_completes_no_five_from_before_it() {
+    for is_wiped in [false, true] {
+        let mut machines = originals();
+        machines[4].notes.served = Some(LineageId(77));
+        if is_wiped {
+            machines[4].disk = Arc::default();
+        }
+        assert_eq!(refused(&machines), [4]);
+    }
+}
