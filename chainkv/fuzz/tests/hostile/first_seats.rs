@@ -47,16 +47,16 @@ fn refused(machines: &[Machine; NODES]) -> Vec<u8> {
 #[test]
 fn five_need_no_operator_where_they_were_or_if_all_have_moved() {
     let mut machines = originals();
-    assert_eq!(refused(&machines), []);
+    assert_eq!(refused(&machines), [0_u8; 0]);
     machines.iter_mut().for_each(|machine| machine.notes = Notes::default());
-    assert_eq!(refused(&machines), []);
+    assert_eq!(refused(&machines), [0_u8; 0]);
 }
 
 #[test]
 fn a_wiped_machine_completes_five_but_a_new_one_does_not() {
     let mut machines = originals();
     machines[4].disk = Arc::default();
-    assert_eq!(refused(&machines), []);
+    assert_eq!(refused(&machines), [0_u8; 0]);
     machines[4].notes = Notes::default();
     assert_eq!(refused(&machines), [4]);
 }
