@@ -91,8 +91,22 @@ fn a_leak_or_a_crash_outside_the_handlers_is_a_finding_too() {
                     assert_found(mistake, place, kind, "0..4");
                 }
             }
-            assert_found("segfault", place, "crash", "0..4");
-            assert_found("deadlock", place, "hang", "0..4");
+            for (mistake, kind) in [("segfault", "crash"), ("deadlock", "hang")] {
+                if place == "in_drop" {
+                    // The run cannot go on, so this is no pass. But it is no bug of the program.
+                    t.file("drop.toml", format!("settings = {{ {mistake} = 1, in_drop = 1 }}"));
+                    let words = format!("hunt {} --profile=drop.toml", t.build(Build::Clean));
+                    let hunt =
+                        t.start_reprise("", format!("{words} --seeds=0..4 -j2 --state={mistake}"));
+                    assert_eq!(hunt.wait(), 2, "{mistake}");
+                    let hunt: Value = serde_json::from_str(&hunt.stdout()).unwrap();
+                    let kinds =
+                        Vec::from_iter(hunt["findings"].list().iter().map(|it| &it["kind"]));
+                    assert_eq!(kinds, ["unsupported"], "{mistake}");
+                } else {
+                    assert_found(mistake, place, kind, "0..4");
+                }
+            }
         });
         assert_found("stack_address", "in_boot", "nondeterminism", "0..4");
         assert_found("stack_address", "in_stats", "nondeterminism", "0..4");
