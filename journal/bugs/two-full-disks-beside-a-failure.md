@@ -15,4 +15,4 @@ The limit for coming back after a failure would have to know when each disk was 
 The check of lasting outages had the same gap, though `liveness` accepts a majority of full disks. `full-disk-has-no-checkpoint` failed it under 2 of 250 lucks, with three disks whose merges did not fit. That check now counts a node as failed if `room.rs` finds its disk smaller than the manual asks.
 
 ## Test
-`chainkv/sim/known-bugs/undeclared/two-full-disks-beside-a-failure.json`.
+`chainkv/sim/known-bugs/undeclared/rare/two-full-disks-beside-a-failure.json`.
