@@ -121,7 +121,6 @@ fn a_write_that_only_a_blank_disk_has_copied_can_be_kept() {
     assert_eq!(read(port, "GET key"), "early");
 }
 
-/// A lineage names only eight ancestors, so a person may have to empty the disk.
 #[test]
 fn a_machine_that_missed_ten_recoveries_completes_five_once_it_has_rejoined() {
     let (folder, port) = (TempDir::new().unwrap(), free_ports(5));
@@ -133,15 +132,15 @@ fn a_machine_that_missed_ten_recoveries_completes_five_once_it_has_rejoined() {
         assert!(on_ports("recover", port, "recover\n").status.success());
     }
     assert_eq!(read(port, "SET key late"), "OK");
-    let mut returning = Process(serve(folder.path(), "orders", 4, port).spawn().unwrap());
-    let is_split = || field(port, "wait") == "split";
-    eventually("it is heard", || is_split() || returning.0.try_wait().unwrap().is_some());
-    if returning.0.try_wait().unwrap().is_none() {
-        drop(returning);
-        fs::remove_dir_all(folder.path().join("data/4")).unwrap();
-    }
-    let restarted = start(&folder, port, [4]);
-    await_all_five(port);
+    let spawn = || Process(serve(folder.path(), "orders", 4, port).spawn().unwrap());
+    let mut restarted = spawn();
+    eventually("all five are members", || {
+        // It exits once if the kill has left it an entry that the others lack.
+        if restarted.0.try_wait().unwrap().is_some() {
+            restarted = spawn();
+        }
+        on_ports("status", port, "").status.success()
+    });
     assert_eq!(read(port + 4, "GET key"), "late");
     drop((running, restarted));
     let _nodes = start(&folder, port, ALL);

@@ -268,7 +268,7 @@ fn a_replaced_process_that_is_needed_is_named_and_an_order_ends_the_wait() {
     lab.recover(&ALL);
 }
 
-/// A lineage names eight ancestors.
+/// A heartbeat has room for only eight ancestors.
 #[test]
 fn a_disk_that_missed_ten_recoveries_rejoins() {
     let mut lab = Lab::founded(1);
