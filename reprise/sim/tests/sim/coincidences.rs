@@ -13,14 +13,19 @@ fn heard(story: &Story, speaker: u8) -> Vec<i64> {
 }
 
 /// Those that node 1 hears again, if it restarts at 2 s, which is at the others' hundredth tick.
+/// Luck decides whose message is the last that is kept, so this takes many runs together.
 fn repeated(lasts: &str, by: &str, speaker: u8) -> Vec<i64> {
     let echo = json!({ "echo": { "pick": { "per_million": 1000000, "kind": "odd" }, "by": by } });
-    let story = tell::<Ticker>(&plan(json!([
+    let mut plan = plan(json!([
         { "at": "1s", "lasts": lasts, "target": { "nodes": [0] }, "do": echo },
         { "at": "2s", "lasts": "10ms", "target": { "nodes": [1] }, "do": "crash" },
-    ])));
-    let mut seen = std::collections::BTreeSet::new();
-    heard(&story, speaker).into_iter().filter(|&tick| !seen.insert(tick)).collect()
+    ]));
+    let in_one_run = |luck| {
+        plan.luck = Seed(luck);
+        let mut seen = std::collections::BTreeSet::new();
+        heard(&tell::<Ticker>(&plan), speaker).into_iter().filter(move |&tick| !seen.insert(tick))
+    };
+    (0..20).flat_map(in_one_run).collect()
 }
 
 #[test]

@@ -61,8 +61,8 @@ fn a_crash_finds_a_pending_job_partly_done() {
         let job = events.iter().find(|event| event.kind == EventKind::Job && event.at == ms(600));
         job.unwrap().effects.iter().filter(|effect| matches!(effect, Effect::Disk(_))).count()
     };
-    let counts: BTreeSet<usize> = (0..15).map(steps_done).collect();
-    assert!(counts.len() >= 4, "{counts:?}");
+    let counts: BTreeSet<usize> = (0..100).map(steps_done).collect();
+    assert!(counts.len() >= 5, "{counts:?}");
 }
 
 /// At 1 s node 0 hits a probe and makes these calls: send, write, sync, read the clock, send.

@@ -80,7 +80,10 @@ fn power_loss(aim: Value) -> Value {
 fn after<T: Toy>(action: &Value, lasts: &str, kill: &Value) -> Story {
     let hold_up =
         json!({ "at": "500ms", "lasts": lasts, "target": { "nodes": [0] }, "do": action });
-    tell::<T>(&plan(json!([hold_up, kill])))
+    let mut plan = plan(json!([hold_up, kill]));
+    // The tests count ticks, which a late timer or a long sync at boot would shift.
+    plan.settings.extend([("timer_slack_percent".into(), 0), ("sync_tail_us".into(), 2_000)]);
+    tell::<T>(&plan)
 }
 
 fn assert_record_lost(story: &Story, kill: &Value) {
@@ -230,8 +233,8 @@ fn a_kill_that_names_its_node_seldom_starts_the_run_again_for_a_brief_job() {
 fn known_issue_many_kills_inside_waits_multiply_the_cost_of_a_run() {
     let slow = json!({ "disk_slow": { "by": "20ms" } });
     let mut faults = vec![json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow })];
-    faults.extend((1..=8).map(|it| {
-        json!({ "at": format!("{}ms", it * 450), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
+    faults.extend((1..=32).map(|it| {
+        json!({ "at": format!("{}ms", it * 115), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
     }));
     let restarts = tell::<Appender>(&plan(json!(faults))).restarts;
     assert!(restarts < 4, "the run is made again for each kill: {restarts} times");

@@ -21,7 +21,10 @@ impl InjectedBug for SkipsSync {
 
 #[test]
 fn durability_catches_a_missing_sync_with_no_fault_at_all() {
-    fires::<SkipsSync>(&with(quiet(), LOCAL_READS), "durability", "acknowledged but on no disk");
+    // With one write at a time, no replica can sync a write that another has batched with the rare key's.
+    let mut plan = with(quiet(), LOCAL_READS);
+    (plan.workload.clients, plan.workload.mix) = (1, [("set".into(), 1)].into());
+    fires::<SkipsSync>(&plan, "durability", "acknowledged but on no disk");
 }
 
 #[test]
