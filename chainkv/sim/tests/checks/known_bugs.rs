@@ -7,13 +7,19 @@ use reprise::plan::{Plan, Seed};
 use reprise::{Profile, System, catalog, expand};
 use std::path::Path;
 
+/// A plan that fails under a quarter of lucks passes under so many once in 10,000 times.
+const LUCKS: u64 = 32;
+/// Some bugs need races that no plan can decide, and show under only a few lucks in a hundred.
+const LUCKS_IF_RARE: u64 = 1_024;
+
 #[test]
 fn each_declared_bug_still_shows_and_reaches_its_probes() {
     let probes = catalog::<ChainKv>().probes;
     for bug in ChainKv::known_bugs() {
         let plan = Plan::from_json(&bug.plan).unwrap();
+        let lucks = if bug.name == "mute-sender-is-blamed-late" { LUCKS_IF_RARE } else { LUCKS };
         let mut runs =
-            (0..32).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
+            (0..lucks).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
         let shown = runs
             .find(|it| it.violation.iter().any(|it| bug.symptoms().any(|own| *own == it.symptom)));
         let shown = shown.unwrap_or_else(|| panic!("{} no longer shows", bug.name));
@@ -27,13 +33,12 @@ fn each_declared_bug_still_shows_and_reaches_its_probes() {
 /// A hunt reports these, since declaring them would hide other bugs.
 #[test]
 fn each_undeclared_bug_still_shows() {
-    assert_each_shows("undeclared", 32);
+    assert_each_shows("undeclared", LUCKS);
 }
 
-/// These need races that no plan can decide, and show under only a few lucks in a hundred.
 #[test]
 fn each_rare_bug_still_shows() {
-    assert_each_shows("undeclared/rare", 1_024);
+    assert_each_shows("undeclared/rare", LUCKS_IF_RARE);
 }
 
 /// Each plan in the folder must fail as it expects, under its own luck or one of so many others.
