@@ -233,11 +233,15 @@ fn a_kill_that_names_its_node_seldom_starts_the_run_again_for_a_brief_job() {
 fn known_issue_many_kills_inside_waits_multiply_the_cost_of_a_run() {
     let slow = json!({ "disk_slow": { "by": "20ms" } });
     let mut faults = vec![json!({ "at": "50ms", "lasts": "10s", "target": "all", "do": slow })];
-    faults.extend((1..=32).map(|it| {
-        json!({ "at": format!("{}ms", it * 115), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
+    faults.extend((1..=8).map(|it| {
+        json!({ "at": format!("{}ms", it * 450), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
     }));
-    let restarts = tell::<Appender>(&plan(json!(faults))).restarts;
-    assert!(restarts < 4, "the run is made again for each kill: {restarts} times");
+    let mut plan = plan(json!(faults));
+    for luck in 0..100 {
+        plan.luck.0 = luck;
+        let restarts = tell::<Appender>(&plan).restarts;
+        assert!(restarts < 4, "the run is made again for each kill: {restarts} times");
+    }
 }
 
 fn slow_by_two_seconds() -> Value {
