@@ -80,7 +80,10 @@ fn power_loss(aim: Value) -> Value {
 fn after<T: Toy>(action: &Value, lasts: &str, kill: &Value) -> Story {
     let hold_up =
         json!({ "at": "500ms", "lasts": lasts, "target": { "nodes": [0] }, "do": action });
-    tell::<T>(&plan(json!([hold_up, kill])))
+    let mut plan = plan(json!([hold_up, kill]));
+    // The tests count ticks, which a late timer or a long sync at boot would shift.
+    plan.settings.extend([("timer_slack_percent".into(), 0), ("sync_tail_us".into(), 2_000)]);
+    tell::<T>(&plan)
 }
 
 fn assert_record_lost(story: &Story, kill: &Value) {
@@ -233,8 +236,12 @@ fn known_issue_many_kills_inside_waits_multiply_the_cost_of_a_run() {
     faults.extend((1..=8).map(|it| {
         json!({ "at": format!("{}ms", it * 450), "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" })
     }));
-    let restarts = tell::<Appender>(&plan(json!(faults))).restarts;
-    assert!(restarts < 4, "the run is made again for each kill: {restarts} times");
+    let mut plan = plan(json!(faults));
+    for luck in 0..100 {
+        plan.luck.0 = luck;
+        let restarts = tell::<Appender>(&plan).restarts;
+        assert!(restarts < 4, "the run is made again for each kill: {restarts} times");
+    }
 }
 
 fn slow_by_two_seconds() -> Value {
