@@ -86,7 +86,7 @@ fn the_farms_modules_depend_one_way() {
 #[test]
 fn the_stores_modules_depend_one_way() {
     // Each may use only those before it.
-    let order = "constants codec chain lineage processes seat entry settings engine config command message quorum \
+    let order = "constants codec chain lineage processes seat entry history settings engine config command message quorum \
         check_event window links streams io deadlines storage download protocol gateway replica backup";
     let order = Vec::from_iter(order.split_whitespace());
     let layers = order.iter().enumerate().map(|(place, name)| (*name, &order[..place]));
