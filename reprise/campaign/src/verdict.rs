@@ -16,29 +16,19 @@ struct Attempt {
     /// The starts of the statistics that count those runs.
     failed: &'static str,
     succeeded: &'static str,
-    /// Faults may explain fewer failures. See journal/steps-that-never-succeed.md.
-    failures_min: u64,
     /// What did not happen, before and after the name.
     words: [&'static str; 2],
 }
 
-const ATTEMPTS: [Attempt; 4] = [
+const ATTEMPTS: [Attempt; 3] = [
     Attempt {
         failed: Catalog::FAILED_STEP,
         succeeded: Catalog::FINISHED_STEP,
-        failures_min: 5,
-        words: ["the step", "succeeded, although it failed or hung in several; correct it"],
-    },
-    Attempt {
-        failed: Catalog::FAILED_STEP_ALONE,
-        succeeded: Catalog::FINISHED_STEP,
-        failures_min: 1,
-        words: ["the step", "succeeded, and it failed or hung even without faults; correct it"],
+        words: ["the step", "succeeded, although it began; hunt for longer, correct it"],
     },
     Attempt {
         failed: Catalog::FAILED_STOP,
         succeeded: Catalog::FINISHED_STOP,
-        failures_min: 1,
         words: [
             "the program",
             "stopped on SIGTERM, even with no client to wait for; correct it, raise `kill_after`",
@@ -47,7 +37,6 @@ const ATTEMPTS: [Attempt; 4] = [
     Attempt {
         failed: Catalog::UNREAD_KEYS,
         succeeded: Catalog::READ_KEYS,
-        failures_min: 1,
         words: [
             "a key like",
             "was read after it was written, so those writes were not checked; have a client read them",
@@ -227,13 +216,12 @@ impl WorkDone<'_> {
     /// Names something that keeps failing, so that what follows it has not been tested.
     fn attempt_that_only_fails(&self) -> Option<String> {
         let stats = &self.totals.stats;
-        stats.iter().find_map(|(statistic, runs)| {
+        stats.keys().find_map(|statistic| {
             let (attempt, name) =
                 ATTEMPTS.iter().find_map(|it| Some((it, statistic.strip_prefix(it.failed)?)))?;
             let has_succeeded = stats.contains_key(&format!("{}{name}", attempt.succeeded));
             let [before, after] = attempt.words;
-            (runs.total >= attempt.failures_min && !has_succeeded)
-                .then(|| format!("{before} `{name}` {after}"))
+            (!has_succeeded).then(|| format!("{before} `{name}` {after}"))
         })
     }
 

@@ -55,10 +55,8 @@ impl Catalog {
     pub const LATE_PROBE: &str = "assertion: ";
     /// An exception that a program logged, and that is no finding, is counted in the same way.
     pub const LOGGED_EXCEPTION: &str = "logged exception: ";
-    /// So is a run in which a stage of the runbook's step with that name failed.
+    /// So is a run in which the runbook's step with that name began, and did not succeed.
     pub const FAILED_STEP: &str = "step failed: ";
-    /// And one in which it failed before any fault that could explain that.
-    pub const FAILED_STEP_ALONE: &str = "step failed without faults: ";
     /// And one in which that step succeeded.
     pub const FINISHED_STEP: &str = "step succeeded: ";
     /// A run in which the program with that name was killed, long after it was asked to stop.
@@ -78,7 +76,6 @@ impl Catalog {
             Self::LATE_PROBE,
             Self::LOGGED_EXCEPTION,
             Self::FAILED_STEP,
-            Self::FAILED_STEP_ALONE,
             Self::FINISHED_STEP,
             Self::FAILED_STOP,
             Self::FINISHED_STOP,

@@ -136,10 +136,6 @@ pub struct BegunStep {
     pub name: &'static str,
     /// Its target.
     pub node: NodeId,
-    /// Whether one of its stages has failed, in any attempt.
-    pub has_failed: bool,
-    /// When its tool began and when that was interrupted, if the operator ran out of patience.
-    pub interrupted_tool: Option<(Span, Span)>,
     /// Whether it has been begun again, since it must finish.
     pub is_repeated: bool,
     /// Whether it has come to the end of its last stage.

@@ -211,8 +211,6 @@ impl Simulation<'_, '_> {
         self.world.operator.begun.push(BegunStep {
             name: step.name,
             node,
-            has_failed: false,
-            interrupted_tool: None,
             is_repeated: false,
             has_succeeded: false,
             ended: None,
@@ -240,16 +238,6 @@ impl Simulation<'_, '_> {
                     self.tell(&work, if result.is_some() { "fails" } else { "is interrupted" });
                     (work.failed_at, work.deadline) = (Some(now), None);
                     self.world.operator.errands += 1;
-                    self.world.operator.latest().has_failed |= result.is_some();
-                    if let Stage::Beside(_)
-                    | Stage::OnNode(_)
-                    | Stage::Repeatable(_)
-                    | Stage::Alongside(_) = stage
-                        && let (None, Some(began)) = (result, work.stage_began)
-                    {
-                        let times = (self.world.plan_time(began), self.world.plan_time(now));
-                        self.world.operator.latest().interrupted_tool = Some(times);
-                    }
                 }
             }
         }
