@@ -33,5 +33,5 @@ pub use loader::{Dependencies, LoadError, dependencies, rewrite};
 pub use log_line::{is_rust_panic, readable_line};
 pub use memory::{from_bytes, raw_bytes};
 pub use process::{Command, Process, Spawn};
-pub use report::{Frame, HISTORY_PREFIX, LongComputation, Origin, Report, Stack, Stream};
+pub use report::{Frame, HISTORY_PREFIX, LongComputation, Origin, Report, Stack, Stream, Writer};
 pub use root::{Branch, Entry, EntryId, Roots, Table, Tree, TreeError};

@@ -62,11 +62,14 @@ impl Process {
         Running::handle(&mut self.0, host, |running| running.terminate(signal));
     }
 
-    /// Whether it has been asked to stop, and has no client for which it may be waiting.
-    pub fn is_slow_to_stop(&mut self, host: &mut dyn Host) -> bool {
-        let mut is_slow = false;
-        Running::handle(&mut self.0, host, |running| is_slow = running.is_slow_to_stop());
-        is_slow
+    /// Whether it has been asked to stop, by a signal that it does not ignore.
+    pub fn is_stopping(&self) -> bool {
+        self.0.is_stopping()
+    }
+
+    /// Ends the connections that it has accepted, as if their clients had gone away.
+    pub fn close_clients(&mut self, host: &mut dyn Host) {
+        Running::handle(&mut self.0, host, |running| running.close_clients());
     }
 
     /// Kills the commands with this tag, and all that they have started.

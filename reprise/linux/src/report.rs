@@ -19,24 +19,20 @@ pub enum Report {
         process: Option<u32>,
         /// Whose words it seems to be.
         origin: Origin,
+        /// What is known of that process. It is empty if the line is not whole.
+        writer: Writer,
     },
     /// It has looked in vain for a path that leads through a name which its root leaves out.
     LeftOut {
         /// The absolute path.
         path: String,
     },
-    /// It has read bytes that another machine sent. This is reported at most ten times a second
-    /// for answers, and as often for other input.
-    Received {
-        /// Whether they begin a reply that is not known to be an error.
-        is_answer: bool,
-    },
+    /// It has read bytes that another machine sent. This is reported at most ten times a second.
+    Received,
     /// A [spawned](crate::Spawn) command has read bytes from a socket, whichever machine sent them.
     CommandReceived {
         /// The tag that it was given.
         tag: u32,
-        /// As in [`Report::Received`].
-        is_answer: bool,
     },
     /// It has asked the tester for a choice.
     Chose,
@@ -145,6 +141,15 @@ impl LongComputation {
 
 /// Lines that start with this belong to the history.
 pub const HISTORY_PREFIX: &str = "history: ";
+
+/// The process that has printed a line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Writer {
+    /// The tag of the [spawned](crate::Spawn) command that it is part of.
+    pub command: Option<u32>,
+    /// Whether its session has read bytes from another machine, or from any socket if it is a command.
+    pub has_had_input: bool,
+}
 
 /// What is known of where a line's words come from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

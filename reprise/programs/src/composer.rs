@@ -168,6 +168,10 @@ impl Composer {
         running.or(self.last.filter(|_| self.started > 0)).filter(|_| !self.is_in_encore())
     }
 
+    pub fn has_last(&self) -> bool {
+        self.has_last
+    }
+
     pub fn is_in_encore(&self) -> bool {
         matches!(self.phase, Phase::Encore { .. })
     }

@@ -1,6 +1,7 @@
 //! A system as a build stores it: the user's TOML file with every path, default and library
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
+use crate::checks::recovery::Witness;
 use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
@@ -97,9 +98,11 @@ pub struct Trial {
     pub served_clients: BTreeSet<u8>,
     /// The templates whose drivers kept getting input, and the singletons that did when run again.
     pub served_templates: BTreeSet<String>,
-    /// The clients, and those templates and singletons, whose late input was not all errors.
-    pub answered_clients: BTreeSet<u8>,
-    pub answered_templates: BTreeSet<String>,
+    /// What could prove, at the end, that the system still served.
+    pub witnesses: BTreeSet<Witness>,
+    /// The keys that they wrote.
+    #[serde(skip)]
+    pub keys: BTreeSet<String>,
     /// The families of the keys that they wrote.
     pub key_families: BTreeSet<String>,
     /// Whether a call or an assertion showed that the system serves.
@@ -148,6 +151,8 @@ pub struct Machine {
     pub stop_signal: i32,
     /// Whether an exit with an error, or an uncaught exception, is no finding by itself.
     pub may_fail: bool,
+    /// The error statuses with which a node exits on purpose.
+    pub may_exit_with: Vec<u8>,
     /// Faults wait until it has printed this.
     pub ready: Option<String>,
     /// Faults wait until this command, if it has any words, has succeeded on it.

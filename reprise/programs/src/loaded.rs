@@ -1,7 +1,7 @@
 //! The bundle, made ready once before any run, so that no run changes a static.
 
 use crate::bundle::Bundle;
-use crate::checks::exits::CLIENT_EXIT;
+use crate::checks::exits::{CLIENT_EXIT, NODE_EXIT};
 use crate::checks::liveness::LIVENESS;
 use crate::composer::TEST_COMMAND;
 use crate::description::{Description, Machine};
@@ -72,7 +72,7 @@ pub fn load(bundle: Bundle, image: Image) {
     let required =
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
     let (runbook, commands) = runbook::load(&description.runbook);
-    let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT];
+    let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT, NODE_EXIT];
     properties.extend(description.service.is_some().then_some(reprise::AVAILABILITY));
     properties.extend(description.promises.properties());
     properties.extend(description.machines.iter().any(|it| it.is_final).then_some(FINAL_CHECK));

@@ -1,7 +1,9 @@
 //! A machine's process, as a node of the simulator.
 
 use crate::checks::exits::is_client;
+use crate::checks::recovery::{self, Requests};
 use crate::checks::stops::{self, Stops};
+use crate::checks::threads;
 use crate::composer::{self, Composer};
 use crate::description::Machine;
 use crate::finally::{self, FinalPhase};
@@ -27,9 +29,10 @@ pub const VISIT: u32 = u32::MAX - 1;
 pub const READY_CHECK: u32 = u32::MAX - 2;
 /// The tag of a [`Guest`].
 pub const GUEST: u32 = u32::MAX - 3;
-const READY_CHECK_TIMER: TimerId = TimerId(2);
+/// Checks cannot wake a machine, so one looks by this timer whether they have asked something of it.
+const REQUEST_TIMER: TimerId = TimerId(2);
 const STOP_TIMER: TimerId = TimerId(3);
-const READY_CHECK_EVERY: Span = Span::millis(250);
+const REQUESTS_EVERY: Span = Span::millis(250);
 const COMPOSER_TIMER: TimerId = TimerId(1);
 /// The composer takes choices as if it were this thread.
 const COMPOSER_THREAD: u32 = u32::MAX;
@@ -57,6 +60,7 @@ pub struct Pending {
     pub unready: BTreeSet<NodeId>,
     /// Those whose `ready_check` is running, or has succeeded.
     pub checking: BTreeSet<NodeId>,
+    pub requests: Requests,
     pub roles: Roles,
     pub stops: Stops,
     pub composer: Composer,
@@ -69,6 +73,12 @@ pub struct Pending {
 }
 
 impl Pending {
+    /// Whether a program is being run again, only to show that the system serves. It was not written
+    /// for that, so nothing else that happens from now on is judged.
+    pub fn is_in_encore(&self) -> bool {
+        self.composer.is_in_encore() || !self.requests.restarted.is_empty()
+    }
+
     pub fn living(&self) -> impl Iterator<Item = (NodeId, Rc<RefCell<Process>>)> {
         self.processes.iter().filter_map(|(&on, it)| Some((on, it.upgrade()?)))
     }
@@ -102,6 +112,9 @@ impl ProgramNode {
             pending,
         };
         booted.hit_probes(host);
+        if recovery::may_be_restarted(node) {
+            host.set_timer(REQUEST_TIMER, REQUESTS_EVERY);
+        }
         if booted.pending.borrow().finished.contains(&node) || booted.must_stop() {
             return booted;
         }
@@ -127,9 +140,9 @@ impl ProgramNode {
         if composer::has_commands(node) {
             host.set_timer(COMPOSER_TIMER, Span::ZERO);
         }
-        if !machine.ready_check.is_empty() && booted.pending.borrow().unready.contains(&node) {
+        if !machine.ready_check.is_empty() {
             booted.pending.borrow_mut().checking.remove(&node);
-            host.set_timer(READY_CHECK_TIMER, READY_CHECK_EVERY);
+            host.set_timer(REQUEST_TIMER, REQUESTS_EVERY);
         }
         booted.start(host, &command);
         booted
@@ -184,12 +197,18 @@ impl ProgramNode {
         self.run_beside(host, &words[0], &words[1..], spawn);
     }
 
-    fn run_ready_check(&mut self, host: &mut dyn Host) {
-        if !self.pending.borrow().unready.contains(&self.node) {
-            return;
+    fn follow_requests(&mut self, host: &mut dyn Host) {
+        host.set_timer(REQUEST_TIMER, REQUESTS_EVERY);
+        let mut pending = self.pending.borrow_mut();
+        if pending.requests.to_restart.remove(&self.node) {
+            drop(pending);
+            return host.exit(format_args!("started again, to show that the system serves"));
         }
-        host.set_timer(READY_CHECK_TIMER, READY_CHECK_EVERY);
-        if self.pending.borrow_mut().checking.insert(self.node) {
+        let has_check = !loaded().description.machines[self.node.index()].ready_check.is_empty();
+        let is_wanted =
+            pending.unready.contains(&self.node) || pending.requests.to_check.contains(&self.node);
+        if has_check && is_wanted && pending.checking.insert(self.node) {
+            drop(pending);
             let words = &loaded().description.machines[self.node.index()].ready_check;
             // Its errors are expected, so they stay out of the log that the checks read.
             let spawn = Spawn { tag: READY_CHECK, output: Some(Stream::Captured) };
@@ -214,11 +233,16 @@ impl ProgramNode {
     fn look_at_stop(&mut self, host: &mut dyn Host) {
         let Some(process) = &self.process else { return };
         host.set_timer(STOP_TIMER, stops::look_every());
-        let is_slow = process.borrow_mut().is_slow_to_stop(host);
-        // The operator's tools, and machines that a spare has replaced, go by a node's name too.
         let mut pending = self.pending.borrow_mut();
-        if pending.processes.get(&self.node).map(Weak::as_ptr) == Some(Rc::as_ptr(process)) {
-            pending.stops.look(self.node, is_slow);
+        // The operator's tools, and machines that a spare has replaced, go by a node's name too.
+        let is_the_node =
+            pending.processes.get(&self.node).map(Weak::as_ptr) == Some(Rc::as_ptr(process));
+        let closes_clients = is_the_node
+            && process.borrow().is_stopping()
+            && pending.stops.look(self.node, || threads::describe(self.node, &process.borrow()));
+        drop(pending);
+        if closes_clients {
+            self.with_process(host, |process, host| process.close_clients(host));
         }
     }
 
@@ -254,7 +278,9 @@ impl ProgramNode {
 
     /// Clients stop for the final commands, so that those see a system at rest.
     fn must_stop(&self) -> bool {
-        self.pending.borrow().final_phase.is_some()
+        let pending = self.pending.borrow();
+        pending.final_phase.is_some()
+            && !pending.requests.restarted.contains(&self.node)
             && is_client(self.node)
             && !finally::is_command(self.node)
     }
@@ -337,7 +363,7 @@ impl Node for ProgramNode {
             None if self.is_held_back => {
                 *self = ProgramNode::boot(self.node, host, &self.settings, self.pending.clone())
             }
-            None if matches!(event, Event::Timer(READY_CHECK_TIMER)) => self.run_ready_check(host),
+            None if matches!(event, Event::Timer(REQUEST_TIMER)) => self.follow_requests(host),
             None if matches!(event, Event::Timer(STOP_TIMER)) => self.look_at_stop(host),
             None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
             None if matches!(event, Event::Timer(Errand::TIMER)) => self.run_guest(host),
@@ -351,8 +377,11 @@ impl Node for ProgramNode {
 
     fn terminate(&mut self, host: &mut dyn Host) {
         let signal = loaded().description.machines[self.node.index()].stop_signal;
+        let is_first_request = self.process.as_ref().is_some_and(|it| !it.borrow().is_stopping());
         self.with_process(host, |process, host| process.ask_to_stop(signal, host));
-        self.look_at_stop(host);
+        if is_first_request {
+            self.look_at_stop(host);
+        }
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {

@@ -209,12 +209,15 @@ fn a_stored_value_may_quote_a_panic_or_an_exception() {
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself() {
+fn a_nodes_error_status_is_a_finding_whatever_it_logged_unless_it_is_listed() {
     let script = "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n\
                   sys.excepthook = lambda *it: os._exit(os.write(2, b'oh dear'))\n[][0]";
-    let workdir = system(&machine("node", PYTHON, &["-S", "-c", script]), "");
-    assert!(!crate::passes(&workdir), "the hunt passed");
+    let node = machine("node", PYTHON, &["-S", "-c", script]);
+    let found = violation(&node, 1);
+    assert_eq!(found["property"], "node_exit");
+    assert!(text(&found["summary"]).contains("`may_exit_with = [7]`"), "{found}");
+    violation(&format!("{node}may_exit_with = [1]"), 1);
+    violation(&format!("{node}may_exit_with = [1, 7]"), 0);
 }
 
 #[test]

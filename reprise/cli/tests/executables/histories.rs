@@ -206,3 +206,21 @@ fn the_restart_that_finishes_an_upgrade_has_a_window_of_loss() {
     let first = format!("echo history: 1 read k; echo history: 1 ok nil; sleep 3.8; {WRITE}");
     passes(&forgetful(top, &first, "count = 3\nupgrades = ['bash']", "upgrade"));
 }
+
+#[test]
+fn each_of_many_small_tables_must_be_read_back_but_random_ids_are_no_tables() {
+    let script = r#"while sleep 0.5; do
+        for table in g h i j k l m n o "$(tr -dc g-z </dev/urandom | head -c 9)"; do
+            echo "history: 1 write app:$table:1 a"; echo history: 1 ok
+            case $table in $0) echo "history: 1 read app:$table:1"; echo history: 1 ok a; esac
+        done
+    done"#;
+    for (read, status) in [("?", 0), ("[g-n]", 2)] {
+        let (workdir, args) = (Workdir::new(), serde_json::json!(["-c", script, read]));
+        let profile = "[profile]\nduration = '1s'\ncalm = '2s'\nonly_faults = []";
+        workdir
+            .write("reprise.toml", &format!("[[node]]\nprogram = 'sh'\nargs = {args}\n{profile}"));
+        let error = run(&workdir, status, "hunt --seeds 0..2 --jobs 1")["error"].to_string();
+        assert_eq!(error.contains("`app*o*`"), status == 2, "{error}");
+    }
+}

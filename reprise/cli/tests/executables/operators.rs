@@ -165,8 +165,7 @@ fn a_step_that_only_hangs_or_fails_with_no_fault_to_blame_is_no_pass() {
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_tool_that_polls_for_ever_passes_if_it_gets_replies() {
+fn a_tool_that_polls_for_ever_is_no_pass_although_it_gets_replies() {
     let script =
         "while :; do (exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 0.1 <&3); sleep 0.3; done";
     let step = format!(
@@ -174,5 +173,6 @@ fn known_issue_a_tool_that_polls_for_ever_passes_if_it_gets_replies() {
     );
     let profile = "duration = '6s'\nonly_faults = ['operator']\nfaults.operator = { percent = 100, every = '1s', lasts = '3s' }";
     let workdir = steering::system(&(steering::machine("node", "server", "-1") + &step), profile);
-    assert!(!crate::passes(&workdir), "the hunt passed");
+    let error = run(&workdir, 2, "hunt --seeds 0..16 --jobs 1")["error"].to_string();
+    assert!(error.contains("the step `backup` succeeded"), "{error}");
 }

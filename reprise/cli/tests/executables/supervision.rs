@@ -21,7 +21,8 @@ fn replay(fault: &str, keys: &str, script: &str, tables: &str, status: i32) -> V
 #[test]
 fn a_node_that_outlasts_sigterm_is_killed_and_started_again() {
     let draining = format!("trap 'sleep 999' TERM; while :; do {SERVE}; done");
-    replay("terminate", "", &draining, "", 0);
+    assert_eq!(replay("terminate", "", &draining, "", 1)["symptom"], "sh does not stop");
+    replay("terminate", "may_not_reach = ['sh']", &draining, "", 0);
     assert_eq!(replay("terminate", "kill_after = '999s'", &draining, "", 1)["symptom"], "no calls");
 }
 
@@ -65,15 +66,15 @@ fn nor_for_a_module_that_it_imports_only_after_a_fault() {
 }
 
 #[test]
-fn a_hunt_in_which_a_program_never_stops_when_asked_is_incomplete() {
-    for (handler, status) in [("sleep 999", 2), ("sleep 20; exit", 0), ("", 0)] {
+fn a_hunt_in_which_a_program_never_stops_when_asked_fails() {
+    for (handler, status) in [("sleep 999", 1), ("sleep 20; exit", 0), ("", 0)] {
         let (workdir, script) =
             (Workdir::new(), format!("trap '{handler}' TERM; while :; do sleep 1; done"));
         let profile = "duration = '2s'\ncalm = '2s'\nonly_faults = ['terminate']\nfaults.terminate.every = '500ms'";
         let node = format!("[[node]]\nprogram = 'sh'\nargs = {}", json!(["-c", script]));
         workdir.write("reprise.toml", &format!("{node}\n[profile]\n{profile}"));
-        let error = run(&workdir, status, "hunt --seeds 0..3 --jobs 1")["error"].to_string();
-        assert_eq!(error.contains("`sh` stopped on SIGTERM"), status == 2, "{error}");
+        let hunt = run(&workdir, status, "hunt --seeds 0..3 --jobs 1");
+        assert_eq!(hunt["findings"][0]["symptom"] == "sh does not stop", status == 1, "{hunt}");
     }
 }
 
@@ -95,22 +96,45 @@ fn that_holds_however_soon_or_late_sigkill_follows() {
         "kill_after = '900s'",
         "recover_within = '0s'",
     ] {
-        for (handler, status) in [("sleep 9999", 2), ("exit", 0)] {
+        for (handler, status) in [("sleep 9999", 1), ("exit", 0)] {
             let hunt = run(&stopping(keys, handler), status, "hunt --seeds 0..3 --jobs 1");
-            assert_eq!(
-                hunt["error"].to_string().contains("stopped on SIGTERM"),
-                status == 2,
-                "{keys}"
-            );
+            assert_eq!(hunt["findings"][0]["symptom"] == "sh does not stop", status == 1, "{keys}");
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_hang_in_only_some_stops_passes_if_a_timer_runs() {
+fn a_hang_in_only_some_stops_is_a_finding_although_a_timer_runs() {
     let workdir = stopping("", "test -e once && while :; do sleep 1; done; : >once; exit");
-    assert!(!crate::passes(&workdir), "the hunt passed");
+    let hunt = run(&workdir, 1, "hunt --seeds 0..16 --jobs 1 --no-shrink");
+    assert_eq!(hunt["findings"][0]["symptom"], "sh does not stop");
+}
+
+#[test]
+fn a_server_may_wait_for_its_clients_but_must_stop_once_they_are_gone() {
+    let source = r#"#include <netinet/in.h>
+        volatile int is_asked;
+        void ask(int signal) { is_asked = 1; }
+        int main(int count, char **words) {
+            int listener = socket(AF_INET, SOCK_STREAM, 0);
+            setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, 4), signal(15, ask);
+            bind(listener, &(struct sockaddr_in){AF_INET, htons(5000)}, 16), listen(listener, 9);
+            for (int client = accept(listener, 0, 0); read(client, &count, 1) > 0;);
+            while (*words[1] == 'h') sleep(1);
+        }"#;
+    let client = format!(
+        "[[client]]\nprogram = 'bash'\nargs = {}",
+        json!([
+            "-c",
+            format!("sleep 0.1; exec 3<>/dev/tcp/10.0.0.1/5000; while :; do {SERVE}; done")
+        ])
+    );
+    let server = Workdir::new();
+    crate::compile_source(&server, source, &["-w", "-o", "server"]);
+    let keys = format!("read_only.'/server' = {:?}", server.path("server"));
+    replay("terminate", &keys, "exec /server stops", &client, 0);
+    let hang = replay("terminate", &keys, "exec /server hangs", &client, 1);
+    assert_eq!(hang["symptom"], "sh does not stop");
 }
 
 /// One worker holds the queue's lock while it waits for a job. The argument says how many get one.

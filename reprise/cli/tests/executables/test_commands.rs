@@ -4,6 +4,7 @@ use crate::run;
 use crate::steering::{machine, system};
 use crate::workdir::{Workdir, list, number, text};
 use std::collections::BTreeSet;
+use std::sync::LazyLock;
 
 const CLIENT: &str = r#"
 [[client]]
@@ -85,11 +86,18 @@ fn a_template_that_cannot_work_is_refused() {
 }
 
 const HUNT: &str = "hunt --seeds 0..6 --jobs 1 --no-shrink";
-/// It tolerates errors.
-const ASK: &str = "(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3); true";
+/// It succeeds if the server gives a reply that is no error.
+const REQUEST: &str =
+    "(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3 && [[ $REPLY != -* ]])";
+/// It tolerates errors, and reaches an assertion after any other reply.
+static ASK: LazyLock<String> = LazyLock::new(|| {
+    let fields =
+        r#""assert_type":"always","message":"served","must_hit":true,"hit":true,"condition":true"#;
+    format!(r#"{REQUEST} && echo '{{"antithesis_assert":{{{fields}}}}}' >/dev/antithesis; true"#)
+});
 
 fn hunt_with_only(name: &str, after_restart: &str, status: i32) -> serde_json::Value {
-    run(&restarting(&[(name, ASK)], after_restart), status, HUNT)
+    run(&restarting(&[(name, &ASK)], after_restart), status, HUNT)
 }
 
 /// A system with these commands, and a node that runs this after a restart.
@@ -129,17 +137,16 @@ fn with_no_last_command_a_singleton_must_be_served_again() {
 
 #[test]
 fn a_singleton_is_not_blamed_for_being_run_again() {
-    for script in [
-        format!("mkdir once || kill -ABRT $$; {ASK}"),
-        format!("mkdir once || echo 'panic: twice'; {ASK}"),
-    ] {
-        run(&restarting(&[("a/singleton_driver_s", &script)], "true"), 0, HUNT);
+    for (again, status) in [("kill -ABRT $$", 2), ("echo 'panic: twice'", 0)] {
+        let script = format!("mkdir once || {again}; {}", *ASK);
+        let hunt = run(&restarting(&[("a/singleton_driver_s", &script)], "true"), status, HUNT);
+        assert!(list(&hunt["findings"]).is_empty(), "{hunt}");
     }
 }
 
 #[test]
 fn drivers_on_a_node_must_be_served_again_even_if_its_crash_cancels_the_last_command() {
-    let driver = format!("{ASK}; sleep 0.3");
+    let driver = format!("{}; sleep 0.3", *ASK);
     for last in ["a/helper_h", "a/finally_f"] {
         for (recovery, status) in [("true", 0), ("sleep 9999", 1)] {
             let workdir = restarting(&[("a/serial_driver_s", &driver), (last, "true")], recovery);
@@ -159,22 +166,43 @@ fn drivers_on_a_node_must_be_served_again_even_if_its_crash_cancels_the_last_com
     }
 }
 
+/// It gives errors for as many seconds as its second argument says.
+const SERVER: &str = r#"#include <netinet/in.h>
+    int main(int count, char **words) {
+        int listener = socket(AF_INET, SOCK_STREAM, 0), until = time(0) + atoi(words[2]);
+        setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, 4), signal(13, 1);
+        bind(listener, &(struct sockaddr_in){AF_INET, htons(5000)}, 16), listen(listener, 9);
+        for (int peer;; close(peer))
+            peer = accept(listener, 0, 0), read(peer, &count, 1), dprintf(peer, time(0) < until ? "-LOADING\n" : "+OK\n");
+    }"#;
+
 #[test]
 fn errors_do_not_show_that_drivers_are_served_again() {
-    const SERVER: &str = r#"#include <netinet/in.h>
-        int main(int count, char **words) {
-            int listener = socket(AF_INET, SOCK_STREAM, 0), until = time(0) + atoi(words[2]);
-            setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &(int){1}, 4), signal(13, 1);
-            bind(listener, &(struct sockaddr_in){AF_INET, htons(5000)}, 16), listen(listener, 9);
-            for (int peer;; close(peer))
-                peer = accept(listener, 0, 0), read(peer, &count, 1), dprintf(peer, time(0) < until ? "-LOADING\n" : "+OK\n");
-        }"#;
     for driver in ["a/parallel_driver_p", "a/singleton_driver_s"] {
         for (seconds, status) in [(5, 0), (9999, 1)] {
-            let workdir = restarting(&[(driver, ASK)], &format!("exec /guest loads {seconds}"));
+            let workdir = restarting(&[(driver, &ASK)], &format!("exec /guest loads {seconds}"));
             crate::compile_source(&workdir, SERVER, &["-w", "-o", "guest"]);
             let symptom = run(&workdir, status, HUNT)["findings"][0]["symptom"].clone();
             assert_eq!(symptom == "no replies", status == 1, "{driver}");
+        }
+    }
+}
+
+#[test]
+fn drivers_that_assert_nothing_prove_no_recovery_but_a_ready_check_does() {
+    let check = format!("ready_check = ['bash', '-c', '{REQUEST}']\n[[client]]");
+    for driver in ["a/parallel_driver_p", "a/singleton_driver_s"] {
+        for (seconds, status) in [(5, 0), (9999, 1)] {
+            let recovery = format!("exec /guest loads {seconds}");
+            let workdir = restarting(&[(driver, &format!("{REQUEST}; true"))], &recovery);
+            crate::compile_source(&workdir, SERVER, &["-w", "-o", "guest"]);
+            let error = run(&workdir, 2, HUNT)["error"].to_string();
+            assert!(error.contains("`ready_check = [...]`"), "{error}");
+
+            let file = workdir.read("reprise.toml");
+            workdir.write("reprise.toml", &file.replace("[[client]]", &check));
+            let symptom = run(&workdir, status, HUNT)["findings"][0]["symptom"].clone();
+            assert_eq!(symptom == "not ready again", status == 1, "{driver}");
         }
     }
 }

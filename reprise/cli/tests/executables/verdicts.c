@@ -47,13 +47,14 @@ static void assert_true(void) {
 // It asks for a byte again and again. Its name says how it shows a reply, and whether it gives up.
 static void ask(void) {
     struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr(strstr(name, "second") ? "10.0.0.2" : "10.0.0.1")}};
+    if (strstr(name, "lives_once") && is_restart) abort();
     if (strstr(name, "asserts_at_start")) assert_true();
     if (strstr(name, "asserts_once_tried")) sleep(1);
     for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {
         int connection = socket(AF_INET, SOCK_STREAM, 0);
         setsockopt(connection, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
         char reply[99];
-        int is_served = !connect(connection, (void *)&server, 16) && read(connection, reply, sizeof reply) > 0 && *reply != 'E';
+        int is_served = !connect(connection, (void *)&server, 16) && read(connection, reply, sizeof reply) > 0 && *reply != 'E' && *reply != '-';
         failures = is_served ? 0 : failures + 1;
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();

@@ -420,15 +420,21 @@ fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history()
 }
 
 #[test]
-#[should_panic(expected = "errors count as replies")]
-fn known_issue_errors_in_an_unknown_protocol_pass_without_a_history() {
+fn errors_in_an_unknown_protocol_do_not_pass_without_a_history() {
     let workdir = asking("server_errs_after_restart", "ask_asserts_once_served");
     let mut plan = run(&workdir, 0, "plan 0");
     plan["faults"] =
         json!([{ "at": "2s", "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" }]);
     workdir.write("plan.json", &plan.to_string());
-    let replay = run(&workdir, 0, "replay plan.json");
-    assert_eq!(replay["violation"]["property"], "liveness", "errors count as replies");
+    let replay = run(&workdir, 1, "replay plan.json");
+    assert_eq!(replay["violation"]["property"], "liveness");
+}
+
+#[test]
+fn a_client_that_cannot_be_started_again_proves_nothing_and_is_not_blamed() {
+    let workdir = asking("server", "ask_asserts_once_served_lives_once");
+    let error = hunt(&workdir, 2)["error"].to_string();
+    assert!(error.contains("`ready_check = [...]`"), "{error}");
 }
 
 #[test]

@@ -147,7 +147,6 @@ impl Running<'_> {
         self.stop_watching(id);
         self.drop_object_locks(id);
         self.begin_time_wait(id);
-        self.end_reply(id);
         let object = self.io.objects.remove(id).expect("the object exists");
         self.io.quotations.close(id);
         match object.kind {

@@ -21,7 +21,6 @@ mod paths;
 mod permissions;
 mod poll;
 mod quotations;
-mod replies;
 mod root_file;
 mod sdk;
 mod shared_mappings;
@@ -128,10 +127,10 @@ pub(crate) struct Io {
     /// The source and destination of each connection within the node, by their ports, until it arrives.
     local_routes: BTreeMap<[u16; 2], [IpAddr; 2]>,
     ports_assigned: u16,
-    /// When input from another machine may next be reported, if it is no answer and if it is one.
-    next_report_of_input: [u64; 2],
-    /// The start of the latest reply that was an error.
-    last_error: Vec<u8>,
+    /// When input from another machine may next be reported.
+    next_report_of_input: u64,
+    /// The sessions that have had such input, or any from a socket if they are commands.
+    sessions_with_input: std::collections::BTreeSet<u32>,
     /// By port, the latest connection to enter TIME_WAIT, and when that ends.
     time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
     timers: Vec<ObjectId>,
@@ -142,9 +141,6 @@ pub(crate) struct Io {
     lines_begun_by: [Option<crate::kernel::ProcessId>; 6],
     sdk: sdk::SdkOutput,
     quotations: quotations::Quotations,
-    /// Who has had an answer from which machine that was judged too late to be a sign of life. It
-    /// counts with their next input.
-    old_answers: std::collections::BTreeSet<(Option<u32>, Option<std::net::IpAddr>)>,
     /// Whether any process has had a shared mapping that it could change.
     has_writable_mappings: bool,
     /// The store that last made a page of a shared mapping watched.
@@ -182,8 +178,8 @@ impl Io {
             listeners: BTreeMap::new(),
             local_routes: BTreeMap::new(),
             ports_assigned: 0,
-            next_report_of_input: [0; 2],
-            last_error: Vec::new(),
+            next_report_of_input: 0,
+            sessions_with_input: Default::default(),
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),
@@ -192,7 +188,6 @@ impl Io {
             lines_begun_by: Default::default(),
             sdk: Default::default(),
             quotations: Default::default(),
-            old_answers: Default::default(),
             has_writable_mappings: false,
             last_tracked_store: None,
             syncs: Slab::default(),

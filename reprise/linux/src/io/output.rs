@@ -2,7 +2,7 @@
 
 use super::{Kind, ObjectId};
 use crate::kernel::{ProcessId, Running};
-use crate::{HISTORY_PREFIX, Origin, Report, Stream};
+use crate::{HISTORY_PREFIX, Origin, Report, Stream, Writer};
 
 /// A longer line is cut in pieces, unless it belongs to a history.
 const LINE_BYTES_MAX: usize = 1 << 20;
@@ -106,9 +106,17 @@ impl Running<'_> {
         let text = text_of(line);
         line.clear();
         let process = is_whole.then(|| self.process().pid);
+        let writer = if is_whole { self.writer() } else { Writer::default() };
         if matches!(stream, Stream::Sdk | Stream::Captured | Stream::Visitor) {
             let origin = Origin::Unknown;
-            return self.host.emit(&Report::Line { stream, text, is_whole, process, origin });
+            return self.host.emit(&Report::Line {
+                stream,
+                text,
+                is_whole,
+                process,
+                origin,
+                writer,
+            });
         }
         self.machine().printed(&text, crate::readable_line);
         let panicking = crate::is_rust_panic(&text).then(|| self.panicking_stack()).flatten();
@@ -125,7 +133,7 @@ impl Running<'_> {
         } else {
             Origin::Unknown
         };
-        self.host.emit(&Report::Line { stream, text, is_whole, process, origin });
+        self.host.emit(&Report::Line { stream, text, is_whole, process, origin, writer });
         if let Some(stack) = panicking {
             self.host.emit(&Report::Panicked { stack });
         }

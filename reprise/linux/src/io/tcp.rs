@@ -1,7 +1,6 @@
 //! TCP sockets, on the simulator's connections.
 
 use super::addresses::{Address, Route, on_network_of};
-use super::replies::Reply;
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
@@ -26,9 +25,6 @@ pub(super) struct Connection {
     is_accepted: bool,
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
-    reply: Reply,
-    /// The tag of the command that last read from it.
-    reader: Option<u32>,
 }
 
 impl Connection {
@@ -40,8 +36,6 @@ impl Connection {
             input_shut: false,
             is_accepted: !is_connecting,
             holds_port,
-            reply: Reply::default(),
-            reader: None,
         }
     }
 }
@@ -269,13 +263,8 @@ impl Running<'_> {
         let result = machine.receive(socket, bytes, peeks);
         bytes.truncate(result.unwrap_or(0));
         if !bytes.is_empty() {
-            let now = self.clock.monotonic;
-            self.connection(id).reader = self.own_spawn().map(|it| it.tag);
-            let is_answer =
-                !peeks && self.reply(id).is_some_and(|(it, last)| it.read(bytes, now, last));
-            let parties = self.parties(id);
-            let had_answer = self.io.old_answers.remove(&parties);
-            self.report_input_of(id, is_answer || had_answer);
+            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+            self.report_input(from);
         }
         match result {
             Ok(_) => Ok(()),
@@ -290,43 +279,8 @@ impl Running<'_> {
         }
     }
 
-    /// A connection's present reply, and the machine's latest error.
-    fn reply(&mut self, id: ObjectId) -> Option<(&mut Reply, &mut Vec<u8>)> {
-        let io = &mut self.kernel.io;
-        let Kind::Tcp(connection) = &mut io.objects[id].kind else { return None };
-        Some((&mut connection.reply, &mut io.last_error))
-    }
-
-    /// The command that reads a connection, and the machine at its other end.
-    fn parties(&mut self, id: ObjectId) -> (Option<u32>, Option<std::net::IpAddr>) {
-        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        (self.connection(id).reader, from.map(|it| it.ip()))
-    }
-
-    fn report_input_of(&mut self, id: ObjectId, is_answer: bool) {
-        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        let reader = self.connection(id).reader;
-        self.report_input(from, reader, is_answer);
-    }
-
-    /// Called when an object is written to or closed.
-    pub(super) fn end_reply(&mut self, id: ObjectId) {
-        let now = self.clock.monotonic;
-        match self.reply(id).map(|(it, last)| (it.is_old(now), it.end(last))) {
-            Some((false, true)) => self.report_input_of(id, true),
-            Some((true, true)) => {
-                let parties = self.parties(id);
-                self.io.old_answers.insert(parties);
-            }
-            _ => {}
-        }
-    }
-
     pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let socket = self.connection(id).socket;
-        self.end_reply(id);
-        let now = self.clock.monotonic;
-        self.connection(id).reply.ask(bytes, now);
         match self.machine().send(socket, bytes) {
             Ok(count) => Ok(count),
             Err(SocketError::WouldBlock) => Err(EAGAIN),
@@ -394,21 +348,19 @@ impl Running<'_> {
         self.machine().close_socket(connection.socket);
     }
 
-    #[inline]
-    /// Whether the other end still keeps open a connection that a program has accepted.
-    pub fn has_clients(&mut self) -> bool {
-        let objects = &self.io.objects;
-        let is_in_backlog = |id| {
-            objects
-                .iter()
-                .any(|(_, it)| matches!(&it.kind, Kind::Listener(all) if all.contains(&id)))
-        };
-        let mut accepted =
-            objects.find_all(|it| matches!(it.kind, Kind::Tcp(it) if it.is_accepted));
-        accepted.retain(|&id| !is_in_backlog(id));
-        accepted.into_iter().any(|id| self.connection_events(id) & EPOLLRDHUP == 0)
+    /// Ends every connection that a listener has taken, as if its client had gone away.
+    pub fn close_clients(&mut self) {
+        let is_open =
+            |kind: &Kind| matches!(kind, Kind::Tcp(it) if it.is_accepted && !it.input_shut);
+        for id in self.io.objects.find_all(|object| is_open(&object.kind)) {
+            let socket = self.connection(id).socket;
+            self.machine().reset_socket(socket);
+            self.connection(id).input_shut = true;
+            self.notify(id);
+        }
     }
 
+    #[inline]
     pub(super) fn connection_events(&mut self, id: ObjectId) -> i32 {
         let Connection { socket, has_reported_error, input_shut, .. } = *self.connection(id);
         let state = self.machine().socket_state(socket);

@@ -232,8 +232,7 @@ impl Running<'_> {
             Kind::Udp(inbox) => {
                 let from = inbox.next_sender();
                 self.read_datagram(id, most, peeks, bytes)?;
-                let reader = self.own_spawn().map(|it| it.tag);
-                self.report_input(from, reader, !super::replies::is_error(bytes));
+                self.report_input(from);
             }
             Kind::Tcp(_) if most == 0 => {}
             // Unlike `read`, `recvmsg` always has a flag, and takes objects even with no room for bytes.
@@ -251,21 +250,29 @@ impl Running<'_> {
     }
 
     /// Tells the checks that something has come from an address, if that is another machine's.
-    pub(super) fn report_input(
-        &mut self,
-        from: Option<SocketAddr>,
-        reader: Option<u32>,
-        is_answer: bool,
-    ) {
+    pub(super) fn report_input(&mut self, from: Option<SocketAddr>) {
         const INTERVAL: u64 = 100_000_000;
-        if let Some(tag) = from.and(reader) {
-            self.host.emit(&crate::Report::CommandReceived { tag, is_answer });
+        let Some(from) = from else { return };
+        let command = self.own_spawn();
+        let is_remote = self.machine_at(from.ip()) != Some(self.node);
+        if is_remote || command.is_some() {
+            let session = self.process().session;
+            self.io.sessions_with_input.insert(session);
         }
-        if self.clock.monotonic >= self.io.next_report_of_input[usize::from(is_answer)]
-            && from.is_some_and(|from| self.machine_at(from.ip()) != Some(self.node))
-        {
-            self.io.next_report_of_input[usize::from(is_answer)] = self.clock.monotonic + INTERVAL;
-            self.host.emit(&crate::Report::Received { is_answer });
+        if let Some(crate::Spawn { tag, .. }) = command {
+            self.host.emit(&crate::Report::CommandReceived { tag });
+        }
+        if is_remote && self.clock.monotonic >= self.io.next_report_of_input {
+            self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
+            self.host.emit(&crate::Report::Received);
+        }
+    }
+
+    /// Who is printing a line.
+    pub fn writer(&self) -> crate::Writer {
+        crate::Writer {
+            command: self.own_spawn().map(|spawn| spawn.tag),
+            has_had_input: self.io.sessions_with_input.contains(&self.process().session),
         }
     }
 

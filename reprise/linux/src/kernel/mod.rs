@@ -128,7 +128,7 @@ pub(crate) struct GuestProcess {
     /// That of all the threads that it has had.
     cpu_time: u64,
     group: u32,
-    session: u32,
+    pub session: u32,
     /// For a child of `vfork`, what it has of its parent's memory.
     loan: Option<vfork::Loan>,
     pub memory: AddressSpace,

@@ -5,7 +5,7 @@ use crate::Report;
 
 impl Kernel {
     /// A program that ignores the signal has not begun to stop.
-    fn is_stopping(&self) -> bool {
+    pub fn is_stopping(&self) -> bool {
         let asked = self.stop_signal.zip(self.processes.get(MAIN));
         !self.is_halted && asked.is_some_and(|(signal, main)| !main.signals.ignores(signal))
     }
@@ -29,9 +29,5 @@ impl Running<'_> {
             let stacks = self.threads.iter().map(|(id, _)| self.detailed_stack(id)).collect();
             self.halt(&Report::StuckStopping { stacks });
         }
-    }
-
-    pub fn is_slow_to_stop(&mut self) -> bool {
-        self.is_stopping() && !self.has_clients()
     }
 }

@@ -34,6 +34,7 @@ impl Running<'_> {
                     is_whole: true,
                     process,
                     origin: crate::Origin::Unknown,
+                    writer: self.writer(),
                 });
             }
             STOP_FAULTS => return self.stop_faults(first),

@@ -95,8 +95,8 @@ pub fn announced_language(line: &str) -> Option<String> {
 
 /// A record of a kind that reprise does not know. A later SDK may have a verdict in one.
 pub fn unknown_record(line: &str) -> Option<UnusedInput> {
-    /// Guidance only steers a search.
-    const KNOWN: [&str; 4] = ["assert", "guidance", "sdk", "setup"];
+    /// Guidance only steers a search, and a warning is about an assertion's details.
+    const KNOWN: [&str; 5] = ["assert", "guidance", "sdk", "setup", "warning"];
     let rest = line.strip_prefix('{')?.trim_start().strip_prefix("\"antithesis_")?;
     let (kind, _) = rest.split_once('"').filter(|(kind, _)| !KNOWN.contains(kind))?;
     Some(UnusedInput::new(format!("antithesis_{kind}"), "reprise does not know such records"))

@@ -1,7 +1,8 @@
 //! How processes end: crashes, hangs, and exits with an error, unless their logs explain those.
 //!
-//! A node may exit with an error at any time, since its supervisor starts it again, but it must stay
-//! up once the faults have stopped. A client is the test, so its exit with an error is a failed check.
+//! An exit with an error is a finding, whatever was printed before it. A node's is not if its
+//! description lists that status, or if its disk has failed. Its supervisor then starts it again, and it
+//! must stay up once the faults have stopped.
 //! See journal/exits-and-exceptions.md.
 
 use super::excuses::{is_damaged, may_fail};
@@ -17,8 +18,10 @@ use reprise::{Inspector, NodeId, Setup, Span, Violation};
 use reprise_linux::{Origin, Report, Stack, readable_line};
 
 pub const CLIENT_EXIT: (&str, &str) = ("client_exit", "No client program exits with an error.");
+pub const NODE_EXIT: (&str, &str) =
+    ("node_exit", "No node exits with an error that its description does not list.");
 
-/// A line is a client's reason for exiting only if it came within this time before.
+/// A line is a program's reason for exiting only if it came within this time before.
 const LAST_WORDS_WITHIN: Span = Span::millis(50);
 /// A finding quotes this many of the last lines that the process printed.
 const QUOTED_LINES: usize = 8;
@@ -220,7 +223,7 @@ impl Exits {
                 (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
             }
             Report::Line { .. }
-            | Report::Received { .. }
+            | Report::Received
             | Report::CommandReceived { .. }
             | Report::Chose
             | Report::LeftOut { .. }
@@ -237,20 +240,47 @@ impl Exits {
         Err(violation_on(world, node, Violation { evidence, ..violation }))
     }
 
-    fn client_exit(&self, world: &dyn Inspector, node: NodeId, code: u8) -> Violation {
+    /// The symptom of an exit, and the words that name the line before it.
+    fn describe_exit(&self, world: &dyn Inspector, node: NodeId, code: u8) -> (String, String) {
         let is_recent = world.since_boot() < self.printed.printed_at(node) + LAST_WORDS_WITHIN;
         let words =
             self.printed.last_lines(node).last().filter(|_| is_recent).map(|it| readable_line(it));
         let symptom = format!("status {code} {}", shape(words.as_deref().unwrap_or_default()));
         let after = words.map(|words| format!(" after `{words}`")).unwrap_or_default();
+        (symptom.trim_end().into(), after)
+    }
+
+    /// The violation that a node's exit is, unless it has an excuse.
+    pub fn node_exit(&self, world: &dyn Inspector, node: NodeId, code: u8) -> Option<Violation> {
+        let is_listed = loaded().description.machines[node.index()].may_exit_with.contains(&code);
+        // While the system is set up, a process may fail for as long as it needs the others.
+        if is_listed
+            || may_fail(node)
+            || self.is_setting_up
+            || self.printed.met_disk_error(world, node)
+        {
+            return None;
+        }
+        let (symptom, after) = self.describe_exit(world, node, code);
+        let summary = format!(
+            "The node {node} exited with status {code}{after}. If it is meant to, add \
+             `may_exit_with = [{code}]` to its table."
+        );
+        let evidence = self.quote(node, QUOTED_LINES).collect();
+        let violation = Violation { evidence, ..Violation::new(NODE_EXIT.0, &symptom, summary) };
+        Some(violation_on(world, node, violation))
+    }
+
+    fn client_exit(&self, world: &dyn Inspector, node: NodeId, code: u8) -> Violation {
+        let (symptom, after) = self.describe_exit(world, node, code);
         if finally::is_command(node) {
             let summary = format!("The final command on {node} exited with status {code}{after}.");
-            return Violation::new(FINAL_CHECK.0, symptom.trim_end(), summary);
+            return Violation::new(FINAL_CHECK.0, &symptom, summary);
         }
         let summary = format!(
             "The client {node} exited with status {code}{after}. If it is meant to, give it `may_fail = true`."
         );
-        Violation::new(CLIENT_EXIT.0, symptom.trim_end(), summary)
+        Violation::new(CLIENT_EXIT.0, &symptom, summary)
     }
 
     pub fn failed_command(&self, world: &dyn Inspector, place: usize, code: u8) -> Violation {

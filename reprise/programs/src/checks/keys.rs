@@ -2,144 +2,162 @@
 //!
 //! A program may read only after a restart, and clients move on to new keys. So it is the hunt that
 //! judges this, and by families: `order:17` and `order:18` are both `order*`, and
-//! `order:17:items` is `order*items*`.
+//! `order:17:items` is `order*items*`. A word belongs to a family's name if two trial runs with
+//! different luck both have it there. Any other is a number or a random ID.
 
 use crate::loaded::loaded;
 use crate::pack::trial;
+use crate::unused::UnusedInput;
 use reprise::history::History;
 use reprise_plan::Catalog;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-/// If more words than this have one place in the trial run's keys, they are taken to be IDs.
-const SIBLINGS_MAX: usize = 8;
-/// A word in so many keys names a table, unless it has more siblings than there may be families.
-const TABLE_KEYS_MIN: usize = 8;
-const WORDS_MAX: usize = 5;
-const WORD_BYTES_MAX: usize = 32;
-const FAMILIES_MAX: usize = 32;
-/// Every key is also of this family, even one of a kind that the trial run did not write.
+/// Each family makes two statistics, of which a farm keeps 4,096.
+const FAMILIES_MAX: usize = 1_000;
+/// Every key is also of this family, even one of a kind that the trial runs did not write.
 const ALL: &str = "*";
 
-/// A word of a key, unless it is a number.
-enum Word<'a> {
-    /// It narrows the key's family to this one.
-    Name(String),
-    /// It mixes letters and digits. Other IDs of its kind may look like names by chance.
-    Id(&'a str),
+#[derive(Clone, Copy)]
+struct Word<'a> {
+    text: &'a str,
+    /// How many words come before it in its key.
+    place: usize,
 }
 
-/// A key's words, with their places.
-fn words_of(key: &str) -> Vec<(usize, Word<'_>)> {
-    let (mut words, mut family) = (Vec::new(), String::new());
-    let pieces = key.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
-    for (place, word) in pieces.enumerate() {
-        let is_decimal = |text: &str| text.chars().all(|it| it.is_ascii_digit());
-        let is_number = word.len() > 1 && word.chars().all(|it| it.is_ascii_hexdigit());
-        let letters = word.chars().take_while(|it| it.is_ascii_alphabetic() && !is_number).count();
-        // A counter that has come to `1a` has been through `a`.
-        let is_long_number = is_number && word.len() > 2;
-        if family.matches('*').count() == WORDS_MAX {
-            break;
-        } else if place == 0 || letters > 0 && is_decimal(&word[letters..]) {
-            family.extend([&word[..letters.min(WORD_BYTES_MAX)], "*"]);
-            words.push((place, Word::Name(family.clone())));
-        } else if !is_decimal(word) && !is_long_number {
-            words.push((place, Word::Id(word)));
-        }
+impl<'a> Word<'a> {
+    /// Its letters, if only a number follows them. Anything may follow those that begin a key.
+    fn stem(self) -> Option<&'a str> {
+        let rest = self.text.trim_start_matches(|it: char| it.is_ascii_alphabetic());
+        let stem = &self.text[..self.text.len() - rest.len()];
+        let is_numbered = self.place == 0 || rest.chars().all(|it| it.is_ascii_digit());
+        (is_numbered && !stem.is_empty()).then_some(stem)
     }
-    words
+
+    fn is_hexadecimal(self) -> bool {
+        self.text.chars().all(|it| it.is_ascii_hexdigit())
+    }
 }
 
-/// What the keys show of a family.
-#[derive(Default)]
-struct Family<'a> {
-    keys: usize,
-    /// Each narrower family, with the first place at which its word is found.
-    children: BTreeMap<String, usize>,
-    /// The IDs that follow its last word, by their place.
-    ids: BTreeMap<usize, BTreeSet<&'a str>>,
+fn words_of(key: &str) -> Vec<Word<'_>> {
+    let texts = key.split(|it: char| !it.is_ascii_alphanumeric()).filter(|it| !it.is_empty());
+    texts.enumerate().map(|(place, text)| Word { text, place }).collect()
 }
 
-/// The families whose words are not random, the widest first.
-fn regular_families<'a>(keys: impl Iterator<Item = &'a str>) -> Vec<String> {
-    let mut families = BTreeMap::from([(String::new(), Family::default())]);
-    for key in keys {
-        let mut family = families.entry(String::new()).or_default();
-        for (place, word) in words_of(key) {
-            match word {
-                Word::Id(id) => _ = family.ids.entry(place).or_default().insert(id),
-                Word::Name(name) => {
-                    let first = family.children.entry(name.clone()).or_insert(place);
-                    *first = place.min(*first);
-                    family = families.entry(name).or_default();
-                    family.keys += 1;
-                }
+/// What follows the name of a family in each of its keys, by trial run.
+type Members<'a> = [Vec<&'a [Word<'a>]>; 2];
+
+/// Divides a family by the first name that follows in each key.
+fn narrower<'a>(members: &Members<'a>) -> BTreeMap<&'a str, Members<'a>> {
+    let all_words = members.iter().flatten().copied().flatten();
+    // Beside `1a` or `9`, a word such as `ab` is a counter's, which every run has.
+    let numbers = all_words.filter(|word| word.is_hexadecimal() && word.stem().is_none());
+    let numbered_places = BTreeSet::from_iter(numbers.map(|word| word.place));
+    let stem = |word: &Word<'a>| {
+        word.stem().filter(|_| !(word.is_hexadecimal() && numbered_places.contains(&word.place)))
+    };
+    let [first, second] = members
+        .each_ref()
+        .map(|keys| BTreeSet::from_iter(keys.iter().copied().flatten().filter_map(stem)));
+    let mut narrower = BTreeMap::<_, Members<'a>>::new();
+    for (run, keys) in members.iter().enumerate() {
+        for words in keys {
+            let mut stems = words.iter().enumerate().filter_map(|(at, it)| Some((at, stem(it)?)));
+            if let Some((at, name)) =
+                stems.find(|(_, it)| first.contains(it) && second.contains(it))
+            {
+                narrower.entry(name).or_default()[run].push(&words[at + 1..]);
             }
         }
     }
-    let of = |parent: &str| {
-        let Family { children, ids, .. } = &families[parent];
-        let regular = children.iter().filter(|&(name, place)| {
-            let is_table = families[name].keys >= TABLE_KEYS_MIN;
-            children.len() + ids.get(place).map_or(0, BTreeSet::len)
-                <= if is_table { FAMILIES_MAX } else { SIBLINGS_MAX }
-        });
-        Vec::from_iter(regular.map(|(name, _)| name.clone()))
-    };
-    let (mut regular, mut next) = (of(""), 0);
-    while let Some(parent) = regular.get(next) {
-        regular.extend(of(parent));
-        next += 1;
+    narrower
+}
+
+/// The families of the keys that two trial runs wrote, the widest first.
+fn families(runs: [&BTreeSet<String>; 2]) -> Vec<String> {
+    let words = runs.map(|keys| Vec::from_iter(keys.iter().map(|key| words_of(key))));
+    let all = words.each_ref().map(|keys| Vec::from_iter(keys.iter().map(Vec::as_slice)));
+    let (mut families, mut undivided) = (Vec::new(), VecDeque::from([(String::new(), all)]));
+    while let Some((family, members)) = undivided.pop_front() {
+        for (name, members) in narrower(&members) {
+            let family = format!("{family}{name}*");
+            families.push(family.clone());
+            undivided.push_back((family, members));
+        }
     }
-    regular.truncate(FAMILIES_MAX);
-    regular
+    families
+}
+
+/// The narrowest of these families that a key is of.
+fn family_of<'a>(key: &str, known: &'a BTreeSet<String>) -> &'a str {
+    let stems = words_of(key).into_iter().filter_map(Word::stem);
+    stems.fold("", |family, stem| known.get(&format!("{family}{stem}*")).map_or(family, |it| it))
+}
+
+/// Whether a second trial run is needed, since the keys of the first may be of several families.
+pub fn may_differ(keys: &BTreeSet<String>) -> bool {
+    let known = BTreeSet::from_iter(families([keys, keys]));
+    BTreeSet::from_iter(keys.iter().map(|key| family_of(key, &known))).len() > 1
+}
+
+/// Tells a trial the families of its keys and of another run's.
+pub fn note_families(trial: &mut crate::description::Trial, other_keys: &BTreeSet<String>) {
+    let families = families([&trial.keys, other_keys]);
+    if families.iter().skip(FAMILIES_MAX).any(|family| !is_exempt(family)) {
+        let reason = format!("only {FAMILIES_MAX} of them are checked for being read back");
+        trial.unused.insert(UnusedInput::new("families of keys", reason));
+    }
+    trial.key_families.extend(families.into_iter().take(FAMILIES_MAX));
+}
+
+fn is_exempt(family: &str) -> bool {
+    let mut exemptions = loaded().description.may_not_reach.iter();
+    exemptions.any(|name| name == ALL || name.ends_with('*') && family.starts_with(name))
 }
 
 pub fn statistics(history: &History) -> impl Iterator<Item = (String, u64)> {
-    let (description, mut families) = (&loaded().description, BTreeMap::<_, bool>::new());
     let keys = history.keys_read_back();
-    trial::note(|trial| trial.key_families.extend(regular_families(keys.keys().copied())));
+    trial::note(|trial| trial.keys.extend(keys.keys().map(|&key| key.into())));
+    let mut families = BTreeMap::<&str, bool>::new();
     for (key, is_read) in keys {
-        let known = &description.trial.key_families;
-        let narrowest = words_of(key).iter().rev().find_map(|(_, word)| match word {
-            Word::Name(family) => known.get(family),
-            Word::Id(_) => None,
-        });
-        for name in narrowest.map(String::as_str).into_iter().chain([ALL]) {
-            *families.entry(name).or_default() |= is_read;
+        for family in [family_of(key, &loaded().description.trial.key_families), ALL] {
+            *families.entry(family).or_default() |= is_read;
         }
     }
-    let exempts = |it: &str, name: &str| it == ALL || it.ends_with('*') && name.starts_with(it);
-    families.retain(|name, _| !description.may_not_reach.iter().any(|it| exempts(it, name)));
+    families.retain(|family, _| !family.is_empty() && !is_exempt(family));
     families.into_iter().map(|(name, is_read)| {
         (format!("{}{name}", if is_read { Catalog::READ_KEYS } else { Catalog::UNREAD_KEYS }), 1)
     })
 }
 
-#[test]
-fn a_family_goes_by_every_word_that_is_neither_a_number_nor_random() {
-    let families = |keys: &str| regular_families(keys.split(' ')).join(" ");
-    assert_eq!(families("app:acct:1 app:audit:2 app:audit:3"), "app* app*acct* app*audit*");
-    assert_eq!(families("/user/7/name user:8f3a-beef user:x7q"), "user* user*name*");
-    assert_eq!(families("k:g k:h k:i k:j k:k k:l k:m k:n k:o:name"), "k*");
-}
-
 #[cfg(test)]
-fn families_among(keys: impl Iterator<Item = String>) -> Vec<String> {
-    regular_families(Vec::from_iter(keys).iter().map(String::as_str))
-}
+mod tests {
+    use std::collections::BTreeSet;
 
-#[test]
-fn an_id_that_looks_like_a_name_makes_no_family() {
-    let counted = (0..40).map(|it| format!("order:{it:x}:items"));
-    assert_eq!(families_among(counted), ["order*", "order*items*"]);
-    let hashed = (0..9).map(|it| format!("order:Q{it}Z")).chain(["order:QZZ".into()]);
-    assert_eq!(families_among(hashed), ["order*"]);
-}
+    /// Spaces part the keys of each run, and the families.
+    fn families(first: &str, second: &str) -> String {
+        let [first, second] =
+            [first, second].map(|it| BTreeSet::from_iter(it.split(' ').map(String::from)));
+        super::families([&first, &second]).join(" ")
+    }
 
-#[test]
-#[should_panic(expected = "they are taken for IDs")]
-fn known_issue_nine_tables_of_few_keys_are_one_family() {
-    let families = families_among(('g'..='o').map(|it| format!("app:{it}:1")));
-    assert!(families.len() > 1, "they are taken for IDs");
+    #[test]
+    fn a_family_goes_by_every_word_that_recurs_and_is_no_number() {
+        let tables = families("app:acct:1 app:audit:2", "app:acct:7 app:audit:3");
+        assert_eq!(tables, "app* app*acct* app*audit*");
+        let users = families("/user/7/name user:8f3a-beef user:x7q", "/user/9/name user:x7q");
+        assert_eq!(users, "user* user*name*");
+    }
+
+    #[test]
+    fn an_id_that_looks_like_a_name_makes_no_family() {
+        let counted = Vec::from_iter((0..400).map(|it| format!("order:{it:x}:items"))).join(" ");
+        assert_eq!(families(&counted, &counted), "order* order*items*");
+        assert_eq!(families("k:QZZ k:xyz:name", "k:WXY k:uvw:name"), "k* k*name*");
+    }
+
+    #[test]
+    fn each_of_many_tables_is_a_family_however_few_keys_it_has() {
+        let keys = Vec::from_iter(('a'..='z').map(|it| format!("app:{it}:1"))).join(" ");
+        assert_eq!(families(&keys, &keys).split(' ').count(), 1 + 26);
+    }
 }

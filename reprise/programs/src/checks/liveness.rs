@@ -5,7 +5,10 @@
 //!
 //! A system that fails this check may only be slow, so the calm is doubled and the check made again,
 //! up to a limit. That excuses nothing: what was stuck at the first check must succeed in the end.
+//!
+//! Without a history, a lack of input fails a run here, and [`super::recovery`] has what passes it.
 
+use super::recovery::PROOF_WITHIN;
 use crate::finally;
 use crate::loaded::loaded;
 use crate::pack::trial;
@@ -18,12 +21,10 @@ pub const LIVENESS: (&str, &str) =
     ("liveness", "Once faults stop, reads and writes succeed again.");
 /// The symptom of a run in which the clients gave the checks nothing to judge.
 pub const NO_WORK: &str = "no work shown";
-const NO_REPLIES: &str = "no replies";
-const GOT_NO_REPLIES: &str = "got no more replies, or only errors, unlike without faults";
+pub const NO_REPLIES: &str = "no replies";
+const GOT_NO_REPLIES: &str = "got no more replies, unlike without faults";
 /// So many calls of one kind may fail in a row late in the calm. The last may not have had the time.
 const FAILURES_MAX: usize = 2;
-/// A singleton that takes longer to get its first reply is not run again.
-const ENCORE_IN_TRIAL: Span = Span::secs(30);
 const LENGTHENING_MIN: Span = Span::millis(100);
 
 /// What this check needs to know of a call.
@@ -55,7 +56,7 @@ pub struct Finish {
 pub struct Liveness {
     pub calm_at: Span,
     /// The middle and the end of the calm, before it was lengthened.
-    first_deadline: Span,
+    pub first_deadline: Span,
     first_end: Span,
     /// The middle of the calm. Every machine must have a call succeed after this.
     pub recovered_by: Span,
@@ -67,8 +68,6 @@ pub struct Liveness {
     pub finished: BTreeMap<NodeId, Finish>,
     /// When each machine last got input from another.
     pub received: BTreeMap<NodeId, Span>,
-    /// When that last was not an error.
-    answered: BTreeMap<NodeId, Span>,
     /// Machines that have reached an SDK assertion which judges such input.
     asserted: BTreeSet<NodeId>,
     pub had_faults: bool,
@@ -76,7 +75,6 @@ pub struct Liveness {
     pub driving_template: Option<&'static str>,
     /// When a test command last got input, even from its own machine.
     command_received: Option<Span>,
-    command_answered: Option<Span>,
 }
 
 fn clients() -> impl Iterator<Item = NodeId> {
@@ -102,29 +100,23 @@ impl Liveness {
             asserted: BTreeSet::new(),
             had_faults: false,
             driving_template: None,
-            answered: BTreeMap::new(),
             command_received: None,
-            command_answered: None,
         }
     }
 
-    pub fn note_input(&mut self, machine: NodeId, now: Span, is_answer: bool) {
-        self.received.insert(machine, now);
-        self.answered.extend(is_answer.then_some((machine, now)));
-    }
-
-    pub fn note_input_of_command(&mut self, now: Span, is_answer: bool) {
+    pub fn note_input_of_command(&mut self, now: Span) {
         self.command_received = Some(now);
-        self.command_answered = is_answer.then_some(now).or(self.command_answered);
     }
 
-    /// Notes what input a template's commands have had since some time, if this is a trial.
+    pub fn has_command_input(&self) -> bool {
+        self.command_received.is_some()
+    }
+
+    /// Notes whether a template's commands have had input since some time, if this is a trial.
     pub fn note_template(&self, template: &str, since: Span) {
-        let if_late = |at: Option<Span>| (at >= Some(since)).then(|| template.to_string());
-        trial::note(|trial| {
-            trial.served_templates.extend(if_late(self.command_received));
-            trial.answered_templates.extend(if_late(self.command_answered));
-        });
+        if self.command_received >= Some(since) {
+            trial::note(|trial| trial.served_templates.insert(template.into()));
+        }
     }
 
     /// An assertion that comes before any input says nothing about replies, unless it follows one
@@ -173,8 +165,6 @@ impl Liveness {
             let served = clients().filter(|&it| self.has_judged_reply(it) && self.is_served(it));
             let silent = served.filter(|&it| calls.iter().all(|call| call.machine != it));
             trial.served_clients = silent.map(|it| it.0).collect();
-            let answered = clients().filter(|it| self.answered.get(it) >= Some(&self.recovered_by));
-            trial.answered_clients = answered.map(|it| it.0).collect();
             trial.regular_calls = self.regular_calls(calls);
             (trial.had_late_input, trial.showed_work) =
                 (self.has_late_input(), self.shows_work(calls));
@@ -289,19 +279,13 @@ impl Liveness {
         .filter(none_since))
     }
 
-    /// Errors count only for a client that gets nothing else without faults either.
-    fn last_reply(&self, client: NodeId) -> Option<&Span> {
-        let expects_answers = loaded().description.trial.answered_clients.contains(&client.0);
-        if expects_answers { &self.answered } else { &self.received }.get(&client)
-    }
-
     fn is_served(&self, client: NodeId) -> bool {
-        self.last_reply(client) >= Some(&self.recovered_by)
+        self.received.get(&client) >= Some(&self.recovered_by)
     }
 
     /// A client that ends in good time has no need of further replies.
     fn is_starved(&self, client: NodeId) -> bool {
-        let had_no_input = self.last_reply(client) < Some(&self.first_deadline);
+        let had_no_input = self.received.get(&client) < Some(&self.first_deadline);
         !self.is_served(client)
             && self.finished.get(&client).is_none_or(|it| it.at > self.first_end && had_no_input)
     }
@@ -324,34 +308,31 @@ impl Liveness {
         Violation { nodes: vec![client], ..Violation::new(LIVENESS.0, symptom, summary) }
     }
 
-    fn are_commands_served(&self, template: &str) -> bool {
-        let (own, others) = match loaded().description.trial.answered_templates.contains(template) {
-            true => (self.command_answered, &self.answered),
-            false => (self.command_received, &self.received),
-        };
-        clients().filter_map(|it| others.get(&it)).chain(&own).any(|&at| at >= self.recovered_by)
+    fn are_commands_served(&self) -> bool {
+        let of_clients = clients().filter_map(|client| self.received.get(&client));
+        of_clients.chain(&self.command_received).any(|&at| at >= self.recovered_by)
     }
 
     /// How long a singleton may be run again for a reply, if it has to be.
     pub fn patience_for_encore(&self, singleton: &str) -> Option<Span> {
         let (description, calm) = (&loaded().description, self.first_end - self.calm_at);
         match trial::note(|_| ()) {
-            _ if self.are_commands_served(singleton) => None,
-            Some(()) => self.command_received.and(Some(ENCORE_IN_TRIAL)),
+            _ if self.are_commands_served() => None,
+            Some(()) => self.command_received.and(Some(PROOF_WITHIN)),
             None => (description.trial.served_templates.contains(singleton))
-                .then(|| ENCORE_IN_TRIAL + description.recover_within.saturating_sub(calm)),
+                .then(|| PROOF_WITHIN + description.recover_within.saturating_sub(calm)),
         }
     }
 
     /// Drivers tolerate errors, so the sign of life is input, if they had that without faults.
     /// `template` may also be the path of a singleton.
     pub fn check_drivers_are_served(&self, template: &str) -> Result<(), Violation> {
-        if self.are_commands_served(template) {
+        if self.are_commands_served() {
             self.note_template(template, self.recovered_by);
         } else if loaded().description.trial.served_templates.contains(template) {
             let summary = format!(
                 "Nothing shows that the system serves after {}: the commands of `{template}` got no \
-                 more replies, or only errors, unlike without faults.",
+                 more replies, unlike without faults.",
                 self.recovered_by
             );
             let violation = Violation::new(LIVENESS.0, NO_REPLIES, summary);

@@ -13,6 +13,7 @@ pub mod liveness;
 mod logged;
 mod logs;
 mod panics;
+pub mod recovery;
 mod sanitizers;
 pub mod service;
 pub mod steps;

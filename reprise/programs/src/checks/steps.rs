@@ -4,11 +4,8 @@ use super::liveness::LIVENESS;
 use crate::finally;
 use crate::loaded::loaded;
 use reprise::{BegunStep, FiredFault, Inspector, Span, Violation};
-use reprise_plan::{Action, Catalog, FaultKind};
-use std::collections::BTreeMap;
+use reprise_plan::{Action, Catalog};
 
-/// A tool that is interrupted after so long with no input has failed.
-const SILENCE_MAX: Span = Span::secs(2);
 /// The calm may become this long for a recovery that is repeated, whatever `recover_within` says.
 pub const REPEAT_WITHIN: Span = Span::secs(240);
 
@@ -41,45 +38,11 @@ pub fn check_finished(world: &dyn Inspector) -> Result<(), Violation> {
     Err(Violation { nodes: vec![node], ..violation })
 }
 
-/// When each step's tools last got input, by the step's place among those begun.
-#[derive(Default)]
-pub struct Tools(BTreeMap<usize, Span>);
-
-impl Tools {
-    pub fn note_input(&mut self, world: &dyn Inspector) {
-        self.0.insert(world.begun_steps().len().saturating_sub(1), world.now());
-    }
-
-    /// Any one failure may be due to a fault, so it is the hunt that judges these.
-    pub fn statistics(&self, world: &dyn Inspector) -> impl Iterator<Item = (String, u64)> {
-        let is_harmless = |it: &FiredFault<'_>| {
-            matches!(
-                it.action.kind(),
-                FaultKind::Operator
-                    | FaultKind::Preempt
-                    | FaultKind::ThreadStall
-                    | FaultKind::AccessStall
-            )
-        };
-        let first_harm =
-            world.fired_faults().iter().filter(|it| !is_harmless(it)).map(|it| it.from).min();
-        world.begun_steps().iter().enumerate().filter_map(move |(place, step)| {
-            // A tool that keeps asking may rightly wait for something that never comes, such as an outage.
-            let hangs = step.interrupted_tool.is_some_and(|(began, ended)| {
-                self.0.get(&place).map_or(began, |&at| at.max(began)) + SILENCE_MAX <= ended
-            });
-            let kind = if step.has_succeeded {
-                Catalog::FINISHED_STEP
-            } else if !(step.has_failed || hangs)
-                || loaded().description.may_not_reach.iter().any(|it| it == step.name)
-            {
-                return None;
-            } else if first_harm.is_none_or(|harm| step.ended.is_some_and(|at| at < harm)) {
-                Catalog::FAILED_STEP_ALONE
-            } else {
-                Catalog::FAILED_STEP
-            };
-            Some((format!("{kind}{}", step.name), 1))
-        })
-    }
+/// Any one step may fail for a fault, so it is the hunt that demands a success of each that began.
+pub fn statistics(world: &dyn Inspector) -> impl Iterator<Item = (String, u64)> {
+    world.begun_steps().iter().filter_map(|step| {
+        let is_exempt = loaded().description.may_not_reach.iter().any(|name| name == step.name);
+        let kind = if step.has_succeeded { Catalog::FINISHED_STEP } else { Catalog::FAILED_STEP };
+        (step.has_succeeded || !is_exempt).then(|| (format!("{kind}{}", step.name), 1))
+    })
 }

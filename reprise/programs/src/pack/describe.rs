@@ -211,6 +211,8 @@ fn check_phases(file: &SystemFile) -> Result<(), PackError> {
     let is_never_printed = |text: &String| text.is_empty() || text.contains('\n');
     let problem = if file.node.iter().any(|node| node.sets_up) {
         "only a [[client]] can have `sets_up`, since a node that exits is started again"
+    } else if file.client.iter().chain(&file.finally).any(|it| !it.may_exit_with.is_empty()) {
+        "only a [[node]] can have `may_exit_with`; a client may have `may_fail = true`"
     } else if file.groups().flat_map(|it| &it.ready).any(is_never_printed) {
         "`ready` must be some text within one line that the program prints"
     } else if file

@@ -182,6 +182,9 @@ pub struct Group {
     // are up. See journal/exits-and-exceptions.md.
     #[serde(default)]
     pub may_fail: bool,
+    /// The error statuses with which a node exits on purpose.
+    #[serde(default)]
+    pub may_exit_with: Vec<u8>,
     /// Text that it prints once it is ready.
     pub ready: Option<String>,
     /// A command that succeeds on it once it is ready.
@@ -205,6 +208,7 @@ impl Group {
             && self.files.is_empty()
             && self.text_files.is_empty()
             && self.upgrades.is_empty()
+            && self.may_exit_with.is_empty()
             && !(self.may_fail || self.sets_up || self.ready.is_some())
     }
 

@@ -139,6 +139,7 @@ pub fn machine(
         stop_signal: given(&group.stop_signal, image.stop_signal)
             .map_or(Ok(libc::SIGTERM), |it| stop_signal(&it))?,
         may_fail: group.may_fail,
+        may_exit_with: group.may_exit_with.clone(),
         ready: group.ready.as_ref().map(fill),
         ready_check,
         after: Vec::new(),

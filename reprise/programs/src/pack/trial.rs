@@ -10,13 +10,13 @@ use super::installed::Installed;
 use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, announced_language, completes_setup};
-use crate::checks::liveness;
+use crate::checks::{keys, liveness};
 use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
 use reprise::{Inspector, NodeId, Profile, Span};
-use reprise_plan::{Outcome, Seed, Violation};
+use reprise_plan::{Outcome, Plan, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock};
 use xxhash_rust::xxh3::xxh3_128;
@@ -69,6 +69,10 @@ pub struct Findings {
 /// Notes or looks up what has been seen, if this is a trial.
 pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
     SEEN.lock().expect("only one thread runs the simulation").as_mut().map(note)
+}
+
+pub fn is_running() -> bool {
+    note(|_| ()).is_some()
 }
 
 /// Notes what a line from an SDK declares, if this is a trial.
@@ -162,14 +166,35 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
         }
         plan.clone()
     });
-    reprise::run_supervised::<Programs>(plans.collect(), move |mut outcomes| {
+    let mut plans = Vec::from_iter(plans);
+    let luck = reprise::expand::<Programs>(&profile, Seed(1)).luck;
+    plans.extend(plans.clone().into_iter().map(|plan| Plan { luck, ..plan }));
+    reprise::run_supervised::<Programs>(plans, move |outcomes| {
         let judge = |outcome| if is_rehearsal { Ok(()) } else { check(outcome) };
-        let verdict =
-            (&mut outcomes).try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
-        crate::exit_status(verdict.map(|()| print_seen()))
+        let mut first_runs = outcomes.take(schedules as usize);
+        let verdict = first_runs.try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
+        crate::exit_status(verdict.map(|()| {
+            learn_families(|| outcomes.for_each(drop));
+            print_seen()
+        }))
     })
     .map(drop)
     .map_err(PackError::invalid)
+}
+
+/// Tells the names in keys from random IDs, by further runs of which nothing else is kept.
+fn learn_families(run_with_other_luck: impl FnOnce()) {
+    let mut first = note(|trial| trial.clone()).expect("this is a trial");
+    let mut other_keys = first.keys.clone();
+    if keys::may_differ(&first.keys) {
+        note(|trial| trial.keys.clear());
+        run_with_other_luck();
+        let written = note(|trial| std::mem::take(&mut trial.keys));
+        // A run that fails has no keys to show, and then every word must count as a name.
+        other_keys = written.filter(|keys| !keys.is_empty()).unwrap_or(other_keys);
+    }
+    keys::note_families(&mut first, &other_keys);
+    note(|trial| *trial = first);
 }
 
 fn check(outcome: Outcome) -> Result<(), PackError> {

@@ -1,6 +1,7 @@
 //! The [`System`] behind every TOML file.
 
 mod calm;
+mod proof;
 mod reports;
 mod visit;
 
@@ -8,6 +9,7 @@ use crate::checks::computations::Computations;
 use crate::checks::exits::Exits;
 use crate::checks::left_out::LeftOut;
 use crate::checks::liveness::Liveness;
+use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
 use crate::checks::{assertions, disk_model, flushing, keys, steps, threads};
 use crate::composer::{self, Composer, Phase};
@@ -54,7 +56,9 @@ pub struct Programs {
     visit: visit::Visit,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
-    tools: steps::Tools,
+    proofs: Proofs,
+    /// Violations that are reported only if the run shows no other.
+    deferred: Vec<Violation>,
     /// The statistics by which a hunt tells what none of its runs has tested.
     coverage: BTreeMap<String, u64>,
 }
@@ -147,7 +151,8 @@ impl System for Programs {
             left_out: LeftOut::default(),
             visit: visit::Visit::default(),
             is_from_tool: false,
-            tools: steps::Tools::default(),
+            proofs: Proofs::default(),
+            deferred: Vec::new(),
             redis,
             settings: setup.settings.clone(),
             log_lines: 0,
@@ -232,6 +237,7 @@ impl System for Programs {
                 // Another run may lose its last command, and then its drivers go on.
                 if let Some(template) = composer.repeated_template() {
                     self.liveness.note_template(template, clients.now() / 2);
+                    self.proofs.has(&Witness::Template(template.into()), clients.now() / 2);
                 }
                 composer.phase = Phase::Resting;
                 self.is_live = true;
@@ -266,6 +272,7 @@ impl System for Programs {
             .or_else(|| self.time_for_computations(world))
             .or_else(|| self.time_for_stops(world))
             .or_else(|| self.time_for_encore(world))
+            .or_else(|| self.time_for_proof(world))
     }
 
     fn observe(&mut self, world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
@@ -296,7 +303,7 @@ impl System for Programs {
             return Err(Violation::new(Violation::UNSUPPORTED, "unfinished command", summary));
         }
         self.coverage
-            .extend(self.tools.statistics(world).chain(keys::statistics(self.history.history())));
+            .extend(steps::statistics(world).chain(keys::statistics(self.history.history())));
         self.coverage.append(&mut self.pending.borrow_mut().stops.statistics);
         self.stray_lines.check()?;
         if trial::note(|trial| trial.unused.extend(self.stray_lines.unused())).is_some() {
@@ -305,6 +312,7 @@ impl System for Programs {
         let checked = bug_first(self.check_so_far(world), || {
             world.reported(self.check_liveness(world)).map_err(|stuck| self.with_cause(stuck))?;
             self.check_encore().map_err(|stuck| self.with_cause(stuck))?;
+            world.reported(self.check_proof(world)).map_err(|stuck| self.with_cause(stuck))?;
             let unfinished = finally::next_command(&self.pending.borrow().finished);
             let awaited = self.pending.borrow().composer.awaited().map(composer::unfinished);
             if let Some(mut violation) = awaited.or(unfinished.map(finally::unfinished)) {
@@ -315,6 +323,9 @@ impl System for Programs {
                 assertions::read(world, node, &process.borrow().unfinished_record(), false)?;
             }
             self.check_all_was_tested(world)
+        });
+        let checked = bug_first(checked, || {
+            self.deferred.drain(..).try_for_each(|violation| world.reported(Err(violation)))
         });
         let checked = checked.and_then(|()| match self.computations.undecided() {
             Some((node, report)) => self.exits.check(world, node, &report),

@@ -1,9 +1,10 @@
 //! Hands what the programs print, and how they end, to the checks that it concerns.
 
 use super::Programs;
-use crate::checks::assertions;
+use crate::checks::assertions::{self, Assertion};
 use crate::checks::exits::is_client;
 use crate::checks::liveness::Finish;
+use crate::checks::recovery::Witness;
 use crate::composer::{self, Phase};
 use crate::finally;
 use crate::loaded::loaded;
@@ -12,7 +13,7 @@ use crate::pack::trial;
 use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
 use reprise::{Inspector, NodeId, Observation, Violation};
-use reprise_linux::{HISTORY_PREFIX, LongComputation, Origin, Report, Stream};
+use reprise_linux::{HISTORY_PREFIX, LongComputation, Origin, Report, Stream, Writer};
 use reprise_plan::{Catalog, FaultKind};
 
 fn counts_in_encore(report: &Report) -> bool {
@@ -33,15 +34,26 @@ impl Programs {
             self.exits.end_set_up();
         }
         if let Observation::Emitted { node, event } = seen
-            && let Some(Report::Exited { .. } | Report::Killed { .. }) = event.downcast_ref()
+            && let Some(Report::Exited { terminated, .. } | Report::Killed { terminated, .. }) =
+                event.downcast_ref()
         {
             self.pending.borrow_mut().has_ended = true;
             if !self.is_from_tool {
-                self.pending.borrow_mut().stops.end(node, false);
+                self.pending.borrow_mut().stops.finish(node, *terminated);
             }
         }
-        let is_encore = self.pending.borrow().composer.is_in_encore();
+        let is_encore = self.pending.borrow().is_in_encore();
         match seen {
+            Observation::Emitted { node, event }
+                if is_encore
+                    && let Some(Report::Line { text, writer, .. }) = event.downcast_ref() =>
+            {
+                if assertions::is_record(text) && Assertion::parse(text).is_ok_and(|it| it.is_met())
+                {
+                    self.note_met_assertion(world.now(), node, *writer);
+                }
+                Ok(())
+            }
             Observation::Emitted { event, .. }
                 if is_encore && !event.downcast_ref().is_some_and(counts_in_encore) =>
             {
@@ -53,11 +65,11 @@ impl Programs {
                 self.stray_lines.booting(node);
                 self.pending.borrow_mut().roles.booting(node);
                 self.pending.borrow_mut().composer.lose_commands_of(node);
-                self.pending.borrow_mut().stops.end(node, true);
+                self.end_stop(world, node);
                 Ok(())
             }
             Observation::Down { node, .. } => {
-                self.pending.borrow_mut().stops.end(node, true);
+                self.end_stop(world, node);
                 self.pending.borrow_mut().composer.lose_commands_of(node);
                 let finishes_upgrade =
                     loaded().description.finish_upgrades && world.now() == self.liveness.calm_at;
@@ -83,6 +95,9 @@ impl Programs {
                 }
                 Some(&Report::CommandEnded { tag: READY_CHECK, code }) => {
                     match code {
+                        0 if self.pending.borrow().requests.to_check.contains(&node) => {
+                            self.proofs.note(Witness::ReadyCheck(node.0), world.now())
+                        }
                         0 => self.readiness.meet(Condition::Checked(node)),
                         _ => _ = self.pending.borrow_mut().checking.remove(&node),
                     }
@@ -127,14 +142,14 @@ impl Programs {
                 {
                     Ok(())
                 }
-                Some(Report::Line { stream: Stream::Sdk, text, is_whole, process, .. }) => {
-                    self.read_assertion(world, node, *process, text, *is_whole)
-                }
-                Some(Report::Line { text, is_whole, process, .. })
+                Some(Report::Line {
+                    stream: Stream::Sdk, text, is_whole, process, writer, ..
+                }) => self.read_assertion(world, node, (*process, *writer), text, *is_whole),
+                Some(Report::Line { text, is_whole, process, writer, .. })
                     if assertions::is_record(text) =>
                 {
                     self.readiness.read_line(node, text);
-                    self.read_assertion(world, node, *process, text, *is_whole)
+                    self.read_assertion(world, node, (*process, *writer), text, *is_whole)
                 }
                 Some(Report::Line { text, process, origin, .. }) => {
                     self.read_line(world, node, *process, text, *origin)
@@ -156,19 +171,21 @@ impl Programs {
                     self.pending.borrow_mut().finished.insert(node);
                     self.exits.check(world, node, report)
                 }
-                Some(&Report::CommandReceived { tag, is_answer }) => {
-                    match tag {
-                        GUEST => self.tools.note_input(world),
-                        STATUS | READY_CHECK | VISIT => {}
-                        _ => self.liveness.note_input_of_command(world.now(), is_answer),
+                Some(report @ &Report::Exited { code: code @ 1.., terminated: false })
+                    if !is_client(node) =>
+                {
+                    self.exits.check(world, node, report)?;
+                    self.defer(self.exits.node_exit(world, node, code));
+                    Ok(())
+                }
+                Some(&Report::CommandReceived { tag }) => {
+                    if ![GUEST, STATUS, READY_CHECK, VISIT].contains(&tag) {
+                        self.liveness.note_input_of_command(world.now());
                     }
                     Ok(())
                 }
-                Some(&Report::Received { is_answer }) => {
-                    if self.is_from_tool {
-                        self.tools.note_input(world);
-                    }
-                    self.liveness.note_input(node, world.now(), is_answer);
+                Some(Report::Received) => {
+                    self.liveness.received.insert(node, world.now());
                     Ok(())
                 }
                 Some(report) => self.exits.check(world, node, report),
@@ -176,6 +193,18 @@ impl Programs {
             },
             _ => Ok(()),
         }
+    }
+
+    fn end_stop(&mut self, world: &dyn Inspector, node: NodeId) {
+        let hang = self.pending.borrow_mut().stops.cut_short(world, node);
+        self.defer(hang);
+    }
+
+    /// Keeps a violation for the end of the run, since what follows from it may say more.
+    fn defer(&mut self, violation: Option<Violation>) {
+        let is_new = |new: &Violation| self.deferred.iter().all(|old| old.symptom != new.symptom);
+        let new = violation.filter(is_new);
+        self.deferred.extend(new);
     }
 
     fn end_test_command(
@@ -186,7 +215,7 @@ impl Programs {
     ) -> Result<(), Violation> {
         self.pending.borrow_mut().composer.ended(place);
         self.readiness.meet(Condition::FirstCommand);
-        if code == 0 || self.pending.borrow().composer.is_in_encore() {
+        if code == 0 || self.pending.borrow().is_in_encore() {
             return Ok(());
         }
         self.check_so_far(world)?;
@@ -197,7 +226,7 @@ impl Programs {
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
-        process: Option<u32>,
+        (process, writer): (Option<u32>, Writer),
         text: &str,
         is_whole: bool,
     ) -> Result<(), Violation> {
@@ -215,6 +244,9 @@ impl Programs {
             self.liveness.note_assertion(node, &assertion.message);
         }
         assertions::check(world, node, &assertion)?;
+        if assertion.is_met() {
+            self.note_met_assertion(world.now(), node, writer);
+        }
         let name = &assertion.message;
         if let Some(site) = loaded().probe(name) {
             let hit = assertion.is_met().then_some(site);
