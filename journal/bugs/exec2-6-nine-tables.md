@@ -10,6 +10,8 @@
 
 **Left.** Over eight tables with fewer keys are one family: `app:stock:1` looks just like `cart:alice:1`, which need not be read for each user.
 
+No rule on a history can close this. One program keeps nine tables, each with code of its own, and reads eight. Another keeps nine users with the same code, and reads a sample of eight. With the same words their histories are equal. A lower threshold refuses the second, as in [exec2-3](exec2-3-id-is-a-family.md).
+
 **Cost.** Up to 32 users with eight keys each are judged apart too. `may_not_reach` exempts them.
 
 **Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `known_issue_nine_tables_of_few_keys_are_one_family`.

@@ -158,7 +158,7 @@ pub enum Origin {
     Unknown,
     /// The process has read them, from a file or the network.
     Quoted,
-    /// They mention a panic, and were a line in a pipe.
+    /// They were a line in a pipe.
     Piped {
         /// How many bytes have been put before them since.
         prefix: usize,

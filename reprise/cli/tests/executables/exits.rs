@@ -221,6 +221,41 @@ fn a_nodes_error_status_is_a_finding_whatever_it_logged_unless_it_is_listed() {
 }
 
 #[test]
+fn an_uncaught_exception_has_its_symptom_whatever_a_pipeline_puts_before_it() {
+    let python = "Exception in thread Thread-1:\nTraceback (most recent call last):\n  \
+                  File \"a.py\", line 2, in run\nKeyError: 1";
+    let go = "fatal error: concurrent map writes\n\ngoroutine 1 [running]:";
+    let (caught, stored) = (python.split_once('\n').unwrap().1, format!("put job:7 {JAVA}"));
+    for (words, status) in [(python, 1), (go, 1), (JAVA, 1), (NODE, 1), (caught, 0), (&stored, 0)] {
+        let symptom = |filter| {
+            let script = format!(r#"echo "$0" 2>&1 | {filter}; sleep 999"#);
+            violation(&machine("node", "sh", &["-c", &script, words]), status)["symptom"].clone()
+        };
+        let plain = symptom("cat >>server.log");
+        for filter in ["sed 's/^/server: /' >>server.log", "sed 's/^/[7] /' | sed 's/^/one /'"] {
+            assert_eq!(symptom(filter), plain, "{filter}");
+        }
+    }
+}
+
+#[test]
+fn a_pipelines_prefix_hides_no_logged_exception() {
+    let script = r#"echo "$0" 2>&1 | sed 's/^/server: /' >>server.log; sleep 999"#;
+    let node = machine("node", "sh", &["-c", script, JAVA.split_once("\" ").unwrap().1]);
+    let strict = format!("expected_exceptions = []\n{node}");
+    violation(&strict.replace("server: ", ""), 1);
+    violation(&strict, 1);
+}
+
+#[test]
+fn a_logged_value_is_not_blamed_although_it_came_through_a_pipe() {
+    let script = r#"it=$(echo "$0"); echo "put job:7 $it" >>server.log; sleep 999"#;
+    let node = |script: &str| machine("node", "sh", &["-c", script, JAVA.lines().next().unwrap()]);
+    assert!(crate::passes(&system(&node(&script.replace(r#"$(echo "$0")"#, "$0")), "")));
+    assert!(crate::passes(&system(&node(script), "")), "the value was blamed");
+}
+
+#[test]
 fn a_panic_counts_whatever_a_pipeline_puts_before_it() {
     for (words, filter, status) in [
         (RUST, "sed 's/^/server: /'", 1),

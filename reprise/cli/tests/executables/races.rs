@@ -118,6 +118,20 @@ fn a_race_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
 }
 
 #[test]
+fn explain_gives_the_line_of_a_stall_however_often_it_is_repeated() {
+    let workdir = compiled("plain.c");
+    describe(&workdir, &["lost_update", "fixed"]);
+    let plan = r#"{"luck": "0", "calm_at": "3s", "calm_for": "15s",
+        "workload": {"clients": 1, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0},
+        "faults": [{"at": "1s", "lasts": "1s", "target": "all", "do": {"access_stall": {"per_second": 1000, "by": "1ms"}}}]}"#;
+    workdir.write("plan.json", plan);
+    let build = run(&workdir, 0, "build")["build_id"].take();
+    let story = workdir.run(&format!("explain plan.json --build {}", text(&build))).text(0);
+    let names_it = |it: &str| it.contains("at plain.c:") && it.contains("in lost_update stalled");
+    assert!(story.lines().any(names_it), "{story}");
+}
+
+#[test]
 fn stalls_fall_at_the_same_places_in_a_farms_sandbox_and_on_an_emulated_older_processor() {
     for (file, race) in
         [("queue.cpp", "ring"), ("races.go", "watermark"), ("plain.c", "shared_memory")]

@@ -345,6 +345,12 @@ fn a_run_that_fills_the_simulators_own_heap_blames_no_program() {
 }
 
 #[test]
+#[should_panic(expected = "the simulator's own heap")]
+fn known_issue_a_run_may_write_more_than_the_simulators_own_heap_holds() {
+    hunt(&system(&machine("node", &["large_file"]), NO_FAULTS), 0);
+}
+
+#[test]
 fn stores_to_a_file_in_memory_do_not_pile_up_in_the_simulators_heap() {
     let source = "#include <sys/mman.h>
         int main(void) {
@@ -437,16 +443,26 @@ fn a_client_that_cannot_be_started_again_proves_nothing_and_is_not_blamed() {
     assert!(error.contains("`ready_check = [...]`"), "{error}");
 }
 
+/// How a run ends under an emulator, if its program makes this check of a table that reads as a system call.
+fn emulated_check_of_a_table(is_wrong: &str) -> Value {
+    let workdir = system(&machine("node", &["correct"]), NO_FAULTS);
+    let source =
+        crate::rewriting::TABLE_AFTER_A_CALL.replace("holder[3 + count] != 0x89", is_wrong);
+    compile_source(&workdir, &source, &["-O2", "-w", "-o", "verdicts"]);
+    emulate(&workdir)["violation"]["kind"].take()
+}
+
+#[test]
+fn under_an_emulator_a_program_is_not_blamed_for_a_tables_bytes_beside_a_system_call() {
+    assert_eq!(emulated_check_of_a_table("holder[3 + count] != 0x89"), "unsupported");
+    assert_eq!(emulated_check_of_a_table("holder[3 + count] != 0"), "crash");
+}
+
 #[test]
 #[should_panic(expected = "the table was left patched")]
 fn known_issue_under_an_emulator_a_table_that_reads_as_a_system_call_gets_its_program_blamed() {
-    let workdir = system(&machine("node", &["correct"]), NO_FAULTS);
-    compile_source(
-        &workdir,
-        crate::rewriting::TABLE_AFTER_A_CALL,
-        &["-O2", "-w", "-o", "verdicts"],
-    );
-    assert_ne!(emulate(&workdir)["violation"]["kind"], "crash", "the table was left patched");
+    let kind = emulated_check_of_a_table("holder[6 + count] != 0x0f");
+    assert_ne!(kind, "crash", "the table was left patched");
 }
 
 #[test]

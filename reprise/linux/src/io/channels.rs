@@ -31,6 +31,8 @@ pub(super) struct Channel {
     /// `SOCK_STREAM` or the like. A pipe has none.
     style: Option<i32>,
     pub error: Option<Errno>,
+    /// Whether a process has written to it as its standard error.
+    pub carries_errors: bool,
 }
 
 impl Channel {
@@ -195,6 +197,7 @@ impl Kernel {
         if self.channel(peer).input_ended {
             return Err(EPIPE);
         }
+        self.channel(peer).carries_errors |= self.object_of(libc::STDERR_FILENO) == Ok(id);
         let Channel { input, messages, capacity, consumed, passed, .. } = self.channel(peer);
         let room = capacity.saturating_sub(input.len());
         let count = match messages {

@@ -2,6 +2,7 @@
 //!
 //! A copy of a log, or a stored value, may tell of a panic that is long past or someone else's.
 
+use super::channels::Channel;
 use super::output::is_named_like_log;
 use super::{Kind, ObjectId};
 use crate::kernel::Running;
@@ -18,6 +19,8 @@ const QUOTED_BYTES_MIN: usize = 12;
 const LINE_BYTES_MAX: usize = 1 << 14;
 const LINES_MAX: usize = 1 << 20;
 const PIPED_LINES_MAX: usize = 256;
+/// Room for what a filter has read and not yet written.
+const RECENT_LINES_MAX: usize = 1024;
 
 fn has_sign(text: &[u8]) -> bool {
     SIGNS.iter().any(|it| memchr::memmem::find(text, it.as_bytes()).is_some())
@@ -33,12 +36,15 @@ pub(super) struct Quotations {
     read: BTreeSet<(u64, u32)>,
     /// The latest lines that came through pipes and mention a panic.
     piped: VecDeque<String>,
+    /// The latest of all that came through pipes that are some process's standard error.
+    recent: VecDeque<String>,
     /// What has been read of each object's present line.
     unfinished: BTreeMap<ObjectId, Vec<u8>>,
 }
 
 impl Quotations {
-    fn note(&mut self, pid: u32, source: ObjectId, bytes: &[u8], is_pipe: bool) {
+    fn note(&mut self, pid: u32, source: ObjectId, bytes: &[u8], pipe: Option<&Channel>) {
+        let is_pipe = pipe.is_some();
         let mut text = self.unfinished.remove(&source).unwrap_or_default();
         text.extend(bytes);
         let lines = text.split(|byte| b"\n\r\0".contains(byte));
@@ -48,24 +54,38 @@ impl Quotations {
                 self.read.insert((xxh3_64(line), pid));
             }
         }
-        if is_pipe {
-            lines.clone().rev().skip(1).for_each(|line| self.note_piped(line));
+        if let Some(&Channel { carries_errors, .. }) = pipe {
+            lines.clone().rev().skip(1).for_each(|line| self.note_piped(line, carries_errors));
         }
         let last = lines.clone().next_back().filter(|it| (1..LINE_BYTES_MAX).contains(&it.len()));
         self.unfinished.extend(last.map(|it| (source, it.into())));
     }
 
-    fn note_piped(&mut self, line: &[u8]) {
+    fn note_piped(&mut self, line: &[u8], may_be_error: bool) {
+        // Runtimes report to standard error. Any other line is a value, whatever it says.
+        if may_be_error && line.len() < LINE_BYTES_MAX {
+            self.recent.push_front(String::from_utf8_lossy(line).into());
+            self.recent.truncate(RECENT_LINES_MAX);
+        }
         if (QUOTED_BYTES_MIN..LINE_BYTES_MAX).contains(&line.len()) && mentions_panic(line) {
             self.piped.push_front(String::from_utf8_lossy(line).trim().into());
             self.piped.truncate(PIPED_LINES_MAX);
         }
     }
 
-    /// How much a pipeline has put before a line that mentions a panic, if that came through one.
+    /// How much a pipeline has put before a line, if that came through one.
     pub fn prefix_of_piped(&self, line: &str) -> Option<usize> {
-        (!self.piped.is_empty() && mentions_panic(line.as_bytes())).then_some(())?;
-        self.piped.iter().filter_map(|it| line.find(it)).max()
+        if !self.piped.is_empty() && mentions_panic(line.as_bytes()) {
+            return self.piped.iter().filter_map(|it| line.find(it)).max();
+        }
+        // Every line ends with a blank one, so that needs the plainer sign.
+        let is_prefix = |prefix: &&str| {
+            let ends: &[char] =
+                if *prefix == line { &[' ', '\t'] } else { &[' ', '\t', ':', ']', '|', '>'] };
+            prefix.ends_with(ends) && !has_sign(prefix.as_bytes())
+        };
+        let prefixes = self.recent.iter().filter_map(|it| line.strip_suffix(it.as_str()));
+        prefixes.filter(is_prefix).map(str::len).max()
     }
 
     /// Whether a process with an ID between these has read the line, perhaps without its first words.
@@ -101,7 +121,9 @@ impl Running<'_> {
             _ => false,
         };
         if may_be_quoted {
-            io.quotations.note(pid, id, bytes, io.is_channel(id));
+            let pipe =
+                if let Kind::Channel(pipe) = &io.objects[id].kind { Some(pipe) } else { None };
+            io.quotations.note(pid, id, bytes, pipe);
         } else {
             io.quotations.close(id);
         }

@@ -149,12 +149,19 @@ impl Executable {
         for section in elf.code() {
             let Some(original) = elf.bytes_at(&section) else { continue };
             let patches = self.stubs.patches.iter().filter(|it| section.contains(&it.start.into()));
+            let covered_by = |patch: &Patch| {
+                &original[(patch.range().start - section.start) as usize..][..patch.length.into()]
+            };
+            // Without the backstop, a run that goes another way could make a real system call there.
+            let open_calls = |patch: &Patch| {
+                let pairs = patch.range().zip(covered_by(patch).windows(2));
+                pairs.filter(|(_, pair)| !crate::sys::traps::has_backstop() && is_system_call(pair))
+            };
             let must_stay = |patch: &Patch| {
-                let bytes = &original[(patch.range().start - section.start) as usize..]
-                    [..patch.length.into()];
-                patch.has_run.load(Relaxed) && (choice != Patches::Needed || reaches_the_world(bytes))
-                    // Without the backstop, a run that goes another way could make a real system call.
-                    || !crate::sys::traps::has_backstop() && bytes.windows(2).any(is_system_call)
+                patch.has_run.load(Relaxed)
+                    && (choice != Patches::Needed
+                        || reaches_the_world(covered_by(patch))
+                        || open_calls(patch).next().is_some())
             };
             self.change_code(base, section.clone(), || {
                 if choice != Patches::Noting {
@@ -165,6 +172,10 @@ impl Executable {
                         self.put(base, patch);
                     } else if choice == Patches::Noting {
                         pages::write(base + patch.range().start, &[TRAP]);
+                    } else {
+                        for (address, _) in open_calls(patch) {
+                            pages::write(base + address, &[TRAP]);
+                        }
                     }
                 }
             });

@@ -28,6 +28,8 @@ pub struct Logs {
     panic_stack: Option<String>,
     /// An uncaught exception, with its report so far as evidence, and when that must be complete.
     exception: Option<(Violation, Span)>,
+    /// Whether that report comes behind a pipeline's prefix.
+    is_exception_prefixed: bool,
     /// A logged exception that is a finding.
     unexpected: Option<Violation>,
     /// How often each other one was logged, as statistics.
@@ -38,6 +40,8 @@ pub struct Logs {
 struct Watched {
     booted_at: Span,
     last_lines: Vec<String>,
+    /// The same, less what a pipeline has put before them.
+    bare_lines: Vec<String>,
     /// When it printed the last of them, since the boot.
     printed_at: Span,
     /// The arguments of the Python that printed its latest traceback, if the script had ended.
@@ -55,6 +59,7 @@ impl Logs {
             panic: None,
             panic_stack: None,
             exception: None,
+            is_exception_prefixed: false,
             unexpected: None,
             logged: BTreeMap::new(),
         }
@@ -99,7 +104,8 @@ impl Logs {
     fn read_own_line(&mut self, world: &dyn Inspector, node: NodeId, line: &str, origin: Origin) {
         let may_be_data = self.is_in_files && origin != Origin::Panic;
         let prefix = if let Origin::Piped { prefix } = origin { prefix } else { 0 };
-        let earlier = &self.machines[node.index()].last_lines;
+        let Watched { last_lines, bare_lines, .. } = &self.machines[node.index()];
+        let panic_after = |earlier| panics::shown_by(earlier, line, may_be_data, prefix);
         // No failure of a disk excuses what a sanitizer finds.
         if self.panic.is_none()
             && let Some(symptom) = sanitizers::symptom(line)
@@ -108,7 +114,8 @@ impl Logs {
             let violation = Violation::new(Violation::PROGRAM_PANIC, &symptom, summary);
             self.panic = Some(violation_on(world, node, violation));
         } else if self.panic.is_none()
-            && let Some((symptom, line)) = panics::shown_by(earlier, line, may_be_data, prefix)
+            && let Some((symptom, line)) =
+                panic_after(last_lines).or_else(|| panic_after(bare_lines))
             && !self.met_disk_error(world, node)
         {
             let summary = format!("{node} panicked: {}", readable_line(line));
@@ -126,21 +133,31 @@ impl Logs {
         if line.trim().is_empty() {
             return;
         }
-        let Watched { traces, last_lines, .. } = &mut self.machines[node.index()];
-        if let Some(logged) = traces.read(last_lines.last(), line, world.since_boot()) {
+        let bare = &line[prefix..];
+        let Watched { traces, last_lines, bare_lines, .. } = &mut self.machines[node.index()];
+        // A lone line that ends with a child's words is no pipeline's work.
+        let is_all_prefixed = last_lines.last() != bare_lines.last();
+        let in_trace = if is_all_prefixed { bare } else { line };
+        if !in_trace.trim().is_empty()
+            && let Some(logged) = traces.read(bare_lines.last(), in_trace, world.since_boot())
+        {
             self.judge_logged(world, node, logged);
         }
         let machine = &mut self.machines[node.index()];
-        if machine.last_lines.len() == 2 * KEPT_LINES {
-            machine.last_lines.drain(..KEPT_LINES);
-        }
-        machine.last_lines.push(line.into());
+        keep(&mut machine.last_lines, line);
+        keep(&mut machine.bare_lines, bare);
         machine.printed_at = world.since_boot();
         machine.ended_script.take_if(|_| line.ends_with(exceptions::TRACEBACK));
         if let Some((exception, _)) = self.exception.as_mut().filter(|it| it.0.nodes == [node]) {
-            exception.evidence.extend((exception.evidence.len() < KEPT_LINES).then(|| line.into()));
+            if exception.evidence.len() < KEPT_LINES {
+                keep(&mut exception.evidence, if self.is_exception_prefixed { bare } else { line });
+            }
         } else if let Some(start) = exceptions::uncaught(&machine.last_lines) {
-            self.begin_exception(world, node, start);
+            self.begin_exception(world, node, start, false);
+        } else if !bare.is_empty()
+            && let Some(start) = exceptions::uncaught(&machine.bare_lines)
+        {
+            self.begin_exception(world, node, start, true);
         }
     }
 
@@ -190,9 +207,17 @@ impl Logs {
     }
 
     /// Notes an uncaught exception, whose report begins at this one of the node's last lines.
-    fn begin_exception(&mut self, world: &dyn Inspector, node: NodeId, start: usize) {
+    fn begin_exception(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        start: usize,
+        is_prefixed: bool,
+    ) {
         if self.exception.is_none() && !may_fail(node) && !self.met_disk_error(world, node) {
-            let evidence = self.machines[node.index()].last_lines[start..].to_vec();
+            let Watched { last_lines, bare_lines, .. } = &self.machines[node.index()];
+            let evidence = if is_prefixed { bare_lines } else { last_lines }[start..].to_vec();
+            self.is_exception_prefixed = is_prefixed;
             let violation = Violation::new(Violation::PROGRAM_PANIC, "uncaught exception", "");
             let violation = violation_on(world, node, Violation { evidence, ..violation });
             self.exception = Some((violation, world.since_boot() + EXCEPTION_TAKES));
@@ -241,7 +266,8 @@ impl Logs {
                 self.machines[node.index()].ended_script = Some(arguments.clone())
             }
             Report::Uncaught => {
-                self.begin_exception(world, node, self.last_lines(node).len().saturating_sub(1))
+                let last = self.last_lines(node).len().saturating_sub(1);
+                self.begin_exception(world, node, last, false)
             }
             _ => {}
         }
@@ -257,13 +283,21 @@ impl Logs {
         } else if let Report::Exited { code: 1, .. } | Report::EndedByException = report
             && let Some(start) = exceptions::fatal(last_lines, ended_script.as_deref())
         {
-            self.begin_exception(world, node, start);
+            self.begin_exception(world, node, start, false);
         }
     }
 
     pub fn met_disk_error(&self, world: &dyn Inspector, node: NodeId) -> bool {
         excuses::met_disk_error(world, node, self.machines[node.index()].booted_at)
     }
+}
+
+/// Adds a line to the latest ones, unless it is blank.
+fn keep(lines: &mut Vec<String>, line: &str) {
+    if lines.len() == 2 * KEPT_LINES {
+        lines.drain(..KEPT_LINES);
+    }
+    lines.extend((!line.trim().is_empty()).then(|| line.into()));
 }
 
 /// The part of a report to quote. Python prints the message after the frames, and the others before.

@@ -321,8 +321,17 @@ impl<'a> Weights<'a> {
         } else if occurrence.event < self.opening {
             weight *= if series.kind == HighlightKind::Log { 0.5 } else { 0.0 };
         }
-        let begins = matches!(series.kind, HighlightKind::Fault(it) if self.begins(it, occurrence));
-        (weight * self.nearness(occurrence.at)).max(if begins { LEAST_WEIGHT } else { 0.0 })
+        let least = if self.is_owed(series, index) { LEAST_WEIGHT } else { 0.0 };
+        (weight * self.nearness(occurrence.at)).max(least)
+    }
+
+    /// Whether it is shown whenever there is room: the beginning of a fault, or one example of what
+    /// the list of faults gives only with its numbers masked, such as a stall's source line.
+    fn is_owed(&self, series: &Series, index: usize) -> bool {
+        let HighlightKind::Fault(fault) = series.kind else { return false };
+        let needs_example = self.faults_fired <= FEW_FAULTS && series.topic.contains('…');
+        self.begins(fault, &series.occurrences[index])
+            || needs_example && self.is_first(series, index)
     }
 
     fn is_first(&self, series: &Series, index: usize) -> bool {
