@@ -48,7 +48,10 @@ impl Process {
     /// If the host is not the simulator, or has no directory tree.
     pub fn boot(image: &Image, node: NodeId, command: &Command, host: &mut dyn Host) -> Process {
         let mut kernel = Box::new(Kernel::new(image, node, command, host));
-        Running::handle(&mut kernel, host, |running| running.start(command, None));
+        Running::handle(&mut kernel, host, |running| {
+            running.report_misleading_patches();
+            running.start(command, None)
+        });
         Process(kernel)
     }
 

@@ -27,6 +27,13 @@ pub enum Report {
         /// The absolute path.
         path: String,
     },
+    /// The emulation has just differed from Linux, in a way that could make a correct program fail.
+    Departed {
+        /// A few words that name the difference.
+        name: &'static str,
+        /// A sentence that explains it.
+        reason: String,
+    },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
     Received,
     /// A [spawned](crate::Spawn) command has read bytes from a socket, whichever machine sent them.

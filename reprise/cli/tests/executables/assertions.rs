@@ -232,8 +232,7 @@ fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
 }
 
 #[test]
-#[should_panic(expected = "SIGABRT")]
-fn known_issue_faults_strike_before_a_hidden_set_up_has_ended_if_the_system_serves_early() {
+fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
     let late = r#"(while :; do echo history: 1 read k; echo history: 1 ok nil; sleep 1; done) &
         sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
     run(&system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$"), 0, HUNT);

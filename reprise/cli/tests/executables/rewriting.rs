@@ -64,7 +64,8 @@ fn a_ring_of_tail_calls_that_seldom_changes_function_goes_by_the_first_of_their_
         __attribute__((noipa)) void first(void) { states[++turns % 1000000 == 0](); }
         __attribute__((noipa)) void second(void) { states[++turns % 1000000 != 0](); }
         int main(void) { second(); }";
-    assert_eq!(run(&system(source, ""), 1, "replay 1")["violation"]["symptom"], "in first");
+    let refusal = run(&system(source, ""), 2, "replay 1").to_string();
+    assert!(refusal.contains("still computing, in first"), "{refusal}");
 }
 
 #[test]
@@ -83,13 +84,53 @@ fn a_program_that_checks_code_which_it_runs_is_not_blamed() {
 }
 
 #[test]
-#[should_panic(expected = "SIGABRT in main")]
-fn known_issue_a_program_that_checks_the_code_of_its_system_calls_is_blamed() {
+fn a_program_that_checks_the_code_of_its_system_calls_is_not_blamed_but_one_that_does_not_is() {
     let source = r#"
         extern const volatile unsigned char checked[];
         __asm__(".pushsection .text; checked: .cfi_startproc; mov $39, %eax; syscall; ret; .cfi_endproc; .popsection");
-        int main(void) { ((void (*)(void))checked)(); if (checked[0] != 0xb8 || checked[5] != 0x0f) abort(); pause(); }"#;
-    run(&system(source, ""), 2, "replay 1");
+        int main(int count, char **words) {
+            ((void (*)(void))checked)();
+            if (*words[1] == 'b' || checked[0] != 0xb8 || checked[5] != 0x0f) abort();
+            pause();
+        }"#;
+    let replay = run(&system(source, "correct"), 2, "replay 1");
+    assert_eq!(replay["violation"]["symptom"], "data among a program's instructions");
+    run(&system(source, "broken"), 1, "replay 1");
+}
+
+#[test]
+fn nor_is_one_whose_self_test_is_long_enough_to_be_descheduled() {
+    let source = r#"
+        extern const volatile unsigned char checked[], copy[];
+        #define LOOP "mov $999999, %ecx; 1: add $1000, %eax; imul %eax, %eax; dec %ecx; jnz 1b; ret"
+        __asm__(".pushsection .text; checked: .cfi_startproc; " LOOP "; .cfi_endproc; .data; copy: " LOOP "; .popsection");
+        int main(int count, char **words) {
+            unsigned differences = 0;
+            ((void (*)(void))checked)();
+            for (int round = 0; round < 99999 && *words[1] == 'c'; round++)
+                for (int at = 0; copy[at] != 0xc3; at++) differences |= checked[at] ^ copy[at];
+            if (differences || *words[1] == 'b') abort();
+            pause();
+        }"#;
+    run(&system(source, "correct"), 2, "replay 1");
+    run(&system(source, "broken"), 1, "replay 1");
+}
+
+#[test]
+fn a_failure_is_doubted_only_after_a_child_of_vfork_has_held_other_threads_up() {
+    let source = r#"
+        volatile int ticks;
+        void *tick(void *unused) { for (;; usleep(1000)) ticks++; }
+        int main(int count, char **words) {
+            pthread_create(&(long){0}, 0, tick, 0);
+            if (!vfork()) *words[1] == 'w' && sleep(1), _exit(0);
+            if (ticks < 100) abort();
+            pause();
+        }"#;
+    // The trial run refuses a system that is unsupported without faults.
+    let refusal = run(&system(source, "waits"), 2, "replay 1").to_string();
+    assert!(refusal.contains("A child of `vfork` has waited"), "{refusal}");
+    run(&system(source, "exits"), 1, "replay 1");
 }
 
 /// Replays a node that runs some code just before the planned end. The trial run does not.
@@ -180,8 +221,7 @@ mod slow {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "program_hang")]
-    fn known_issue_a_long_machine_of_tail_calls_is_a_hang_if_its_last_state_is_computed() {
+    fn a_long_machine_of_tail_calls_is_no_hang_although_its_last_state_is_computed() {
         let source = "
             void step(long), done(long);
             volatile long first, distance;

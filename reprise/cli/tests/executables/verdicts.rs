@@ -319,9 +319,12 @@ fn an_endless_loop_is_named_by_its_own_function_and_not_by_the_one_that_takes_th
 
 #[test]
 fn a_loop_of_tail_calls_or_of_long_jumps_has_one_name_wherever_it_is_stopped() {
-    for name in ["call_election", "announce", "loop_by_jumps"] {
-        let replay = run(&system(&machine("node", &[name]), NO_FAULTS), 1, "replay 1");
-        assert_eq!(replay["violation"]["symptom"], format!("in {name}"));
+    let replay = run(&system(&machine("node", &["call_election"]), NO_FAULTS), 1, "replay 1");
+    assert_eq!(replay["violation"]["symptom"], "in call_election");
+    // Where a jump leads through a pointer, nothing proves that the loop is endless.
+    for name in ["announce", "loop_by_jumps"] {
+        let error = refusal(&machine("node", &[name]));
+        assert!(error.contains(&format!("still computing, in {name}")), "{error}");
     }
 }
 
@@ -459,10 +462,8 @@ fn under_an_emulator_a_program_is_not_blamed_for_a_tables_bytes_beside_a_system_
 }
 
 #[test]
-#[should_panic(expected = "the table was left patched")]
-fn known_issue_under_an_emulator_a_table_that_reads_as_a_system_call_gets_its_program_blamed() {
-    let kind = emulated_check_of_a_table("holder[6 + count] != 0x0f");
-    assert_ne!(kind, "crash", "the table was left patched");
+fn under_an_emulator_nor_is_it_blamed_for_the_bytes_that_read_as_a_system_call() {
+    assert_eq!(emulated_check_of_a_table("holder[6 + count] != 0x0f"), "unsupported");
 }
 
 #[test]

@@ -131,8 +131,8 @@ pub(crate) struct Io {
     next_report_of_input: u64,
     /// The sessions that have had such input, or any from a socket if they are commands.
     sessions_with_input: std::collections::BTreeSet<u32>,
-    /// By port, the latest connection to enter TIME_WAIT, and when that ends.
-    time_waits: BTreeMap<u16, (sockets::Socket, u64)>,
+    /// By port, the latest connection to enter TIME_WAIT.
+    time_waits: BTreeMap<u16, tcp::TimeWait>,
     timers: Vec<ObjectId>,
     locks: Vec<locks::Lock>,
 

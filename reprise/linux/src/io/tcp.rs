@@ -4,7 +4,7 @@ use super::addresses::{Address, Route, on_network_of};
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Running, Stop, fail};
+use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
 use reprise_host::{Keepalive, Party, SocketError, SocketId, Span, address_of};
 use std::cmp::Reverse;
@@ -40,6 +40,14 @@ impl Connection {
     }
 }
 
+/// A port that a connection holds after its end.
+pub(super) struct TimeWait {
+    socket: Socket,
+    ends_at: u64,
+    /// The connection, unless a listener took it. The simulator keeps track of those.
+    outgoing: Option<SocketId>,
+}
+
 /// As `TCP_INFO` numbers them.
 pub(super) enum TcpState {
     Established = 1,
@@ -66,12 +74,31 @@ impl Kernel {
     pub(super) fn port_holders(&self) -> impl Iterator<Item = &Socket> {
         let objects = self.io.objects.iter().map(|(_, object)| object);
         let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.holds_port));
-        let waiting = self.io.time_waits.values().filter(|(_, end)| self.clock.monotonic < *end);
-        open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|(socket, _)| socket))
+        let waiting =
+            self.io.time_waits.values().filter(|wait| self.clock.monotonic < wait.ends_at);
+        open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|wait| &wait.socket))
     }
 }
 
 impl Running<'_> {
+    /// Linux connects a socket to itself, and refuses a second connection between two addresses.
+    fn is_route_taken(&self, from: SocketAddr, to: SocketAddr) -> bool {
+        let objects = self.io.objects.iter().filter(|(_, it)| matches!(it.kind, Kind::Tcp(_)));
+        let mut sockets = objects.filter_map(|(_, object)| object.socket.as_deref());
+        from == to
+            || sockets.any(|it| it.local_ip() == Some(from) && it.peer == Some(Address::Ip(to)))
+    }
+
+    /// A reset ends TIME_WAIT, and it may come long after the close.
+    pub fn end_time_waits_of_reset_connections(&mut self) {
+        let machine = crate::kernel::machine(self.host);
+        let accepted = machine.ports_in_time_wait();
+        self.kernel.io.time_waits.retain(|port, wait| match wait.outgoing {
+            Some(connection) => machine.socket_state(connection).error.is_none(),
+            None => accepted.iter().any(|(held, _)| held == port),
+        });
+    }
+
     #[inline]
     fn connection(&mut self, id: ObjectId) -> &mut Connection {
         match self.io.kind(id) {
@@ -165,6 +192,9 @@ impl Running<'_> {
         if is_first_try {
             let Route { source, to, node } = self.route(id, to)?;
             let own_port = self.socket_at(id).local_ip().map(|it| it.port()).filter(|&it| it != 0);
+            if own_port.is_some_and(|port| self.is_route_taken((source, port).into(), to)) {
+                return unsupported("the two addresses of another connection, or its own twice");
+            }
             let is_for_none = node == self.node
                 && self.io.listeners.contains_key(&to.port())
                 && self.listeners_at(&[to]).is_empty();
@@ -320,7 +350,7 @@ impl Running<'_> {
                 .options
                 .extend([libc::SO_REUSEADDR, libc::SO_REUSEPORT].map(|it| ((SOL_SOCKET, it), 1)));
             let end = self.clock.monotonic + left.as_micros() * 1_000;
-            self.io.time_waits.insert(port, (socket, end));
+            self.io.time_waits.insert(port, TimeWait { socket, ends_at: end, outgoing: None });
         }
     }
 
@@ -332,6 +362,7 @@ impl Running<'_> {
             return;
         };
         let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);
+        let outgoing = (!is_accepted).then_some(socket);
         let socket = self.socket_at(id).clone();
         // A client that lets `bind` choose would soon use up the few automatic ports.
         let is_named = is_accepted || socket.bound.is_some_and(|it| it.port() != 0);
@@ -339,7 +370,7 @@ impl Running<'_> {
             && !(state.input_ended || state.error.is_some() || state.unread > 0)
             && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close())
         {
-            self.io.time_waits.insert(local.port(), (socket, end));
+            self.io.time_waits.insert(local.port(), TimeWait { socket, ends_at: end, outgoing });
         }
     }
 

@@ -300,6 +300,11 @@ impl Running<'_> {
             self.note_write_to_file(id, &bytes[..(written.end - written.start) as usize]);
             return self.sync_if_asked(id, transfer, written);
         }
+        if let Some(to) = transfer.to.as_ref().and_then(super::addresses::Address::ip)
+            && matches!(self.io.kind(id), Kind::Udp(_))
+        {
+            self.refuse_other_family(id, to)?;
+        }
         let done = self.call().progress.min(bytes.len());
         match self.write_object(id, &bytes[done..], transfer) {
             Ok(count) if done + count < bytes.len() => {

@@ -6,7 +6,7 @@ use super::multicast::{Interface, is_group, refuse_ipv6_group};
 use super::sockets::Socket;
 use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Running};
+use crate::kernel::{Answer, Kernel, Running, unsupported};
 use reprise_host::{NodeId, address_of, node_at};
 use std::collections::VecDeque;
 use std::net::{IpAddr, SocketAddr};
@@ -114,8 +114,21 @@ impl Kernel {
         }
     }
 
+    /// Linux lets an IPv6 socket that `connect` has given its source talk to the other family too.
+    pub(super) fn refuse_other_family(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
+        let socket = self.socket_at(id);
+        let source = socket.local_ip().filter(|local| !local.ip().is_unspecified());
+        let is_bound = socket.bound.is_some_and(|bound| !bound.ip().is_unspecified());
+        let may_change = socket.family == libc::AF_INET6 && !socket.is_ipv6_only() && !is_bound;
+        if may_change && source.is_some_and(|source| source.is_ipv4() != to.is_ipv4()) {
+            return unsupported("a socket that is connected over the other version of IP");
+        }
+        Ok(0)
+    }
+
     pub(super) fn connect_udp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
         refuse_ipv6_group(to.ip())?;
+        self.refuse_other_family(id, to)?;
         let local = self.bind_anywhere(id)?;
         let (source, to) = if is_group(to.ip()) {
             (self.route_to_group(id, to.ip()).map(|it| self.address_on(it))?.into(), to)

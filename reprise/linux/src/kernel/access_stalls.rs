@@ -200,7 +200,7 @@ impl Running<'_> {
         let mut is_resuming = stopped.extract_if(.., |it| it.0 == current).count() > 0;
         let is_spent = stopped.is_empty() && *accesses_left == 0;
         if is_spent || searched.is_none() && !self.may_share_memory() {
-            return Some(self.run_guest());
+            return Some(self.run_noting_reads());
         }
         self.set_alarms();
         let (mut room, mut late_stall) = (if early_load.is_some() { 1 } else { LOG_ENTRIES }, None);
@@ -245,7 +245,7 @@ impl Running<'_> {
 
     /// Runs copies until the thread has logged an access that has an alarm or fills the log. Otherwise
     /// it fails with the thread's exit, or with none if its next instruction cannot be copied.
-    fn run_to_access(&mut self) -> Result<(), Option<Exit>> {
+    pub(super) fn run_to_access(&mut self) -> Result<(), Option<Exit>> {
         let mut is_in_copy = self.is_in_copy();
         loop {
             if !is_in_copy {
@@ -280,6 +280,7 @@ impl Running<'_> {
 
     /// Learns from what has been logged since there was room for so many accesses.
     fn read_log(&mut self, room: u64) {
+        self.note_logged_reads(room);
         let Kernel { watching, arena, threads, processes, current, scheduler, .. } =
             &mut *self.kernel;
         let (watching, thread) = (watching.as_mut().expect("it has a log"), &threads[*current]);

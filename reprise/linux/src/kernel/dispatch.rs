@@ -281,7 +281,10 @@ impl Running<'_> {
             // Sockets.
             socket => self.socket(i, j, k),
             socketpair => self.socketpair(i, j, d),
-            bind => self.bind(i, b, c),
+            bind => {
+                self.end_time_waits_of_reset_connections();
+                self.bind(i, b, c)
+            }
             listen => self.listen(i, b as u32),
             accept => self.accept(i, b, c, 0),
             accept4 => self.accept(i, b, c, l),

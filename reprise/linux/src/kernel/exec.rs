@@ -64,7 +64,7 @@ impl Running<'_> {
             cpu_time: 0,
             group: pid,
             session: if spawn.is_some() { pid } else { 1 },
-            loan: None,
+            borrower: None,
             memory,
             descriptors: Slab::default(),
             directory: command.directory.clone(),

@@ -21,8 +21,6 @@ pub(super) const SLICES_TO_WATCH: u32 = 64;
 /// A watched turn takes about a hundred times as long, so only one in so many is.
 const TURNS_PER_WATCHED_TURN: u64 = 1 << 10;
 const WATCHED_TURNS_MAX: u64 = 1 << 23;
-/// A loop that could be left only by a tail call through a pointer is a hang after so many turns.
-const TURNS_THROUGH_POINTERS_MAX: u64 = 1 << 33;
 /// After so many, a loop that may or may not end makes the run unsupported.
 const TURNS_MAX: u64 = 1 << 35;
 
@@ -130,22 +128,13 @@ impl Kernel {
         None
     }
 
-    /// The outermost loop that was seen to turn. Also says whether its only ways out are tail calls
-    /// through pointers.
-    fn outermost_loop(&self, watched: &Watched) -> (Stack, bool) {
+    /// The outermost loop that was seen to turn.
+    fn outermost_loop(&self, watched: &Watched) -> Stack {
         let top = watched.places.values().copied().max().unwrap_or(0);
-        let (mut instructions, mut is_closed) = (Vec::new(), top != 0);
-        for (&place, &stack_pointer) in &watched.places {
-            match self.silent_code_from(place) {
-                Some(_) if stack_pointer < top => {}
-                // A call into a library is counted on its way, which shows no loop there.
-                None if stack_pointer < top && self.only_jumps_at(place) => {}
-                Some(code) if !code.may_return => instructions.extend(code.instructions),
-                _ => is_closed = false,
-            }
-        }
-        let is_closed = is_closed && !self.may_find_way_out(&instructions);
-        (self.stack_of_loop(self.frames_below(self.current, top), &instructions), is_closed)
+        let places = watched.places.iter().filter(|&(_, &stack_pointer)| stack_pointer == top);
+        let loops = places.filter_map(|(&place, _)| self.silent_code_from(place));
+        let closed = loops.filter(|code| !code.may_return).flat_map(|code| code.instructions);
+        self.stack_of_loop(self.frames_below(self.current, top), &Vec::from_iter(closed))
     }
 
     /// Where in its loop the current thread has just counted a turn, and its stack pointer there.
@@ -193,18 +182,13 @@ impl Running<'_> {
         self.thread().computation.repeats = watched.repeats;
         if watched.repeats {
             if is_overdue && !self.may_be_interrupted() {
-                self.halt(&Report::Hung { stack: self.outermost_loop(&watched).0 });
+                self.halt(&Report::Hung { stack: self.outermost_loop(&watched) });
             }
             return exit;
         }
         self.thread().computation.stuck_since = None;
-        if turns >= TURNS_THROUGH_POINTERS_MAX {
-            let (stack, is_closed) = self.outermost_loop(&watched);
-            if is_closed && exit == Exit::Turns && !self.may_be_interrupted() {
-                self.halt(&Report::Hung { stack });
-            } else if turns >= TURNS_MAX {
-                self.halt(&Report::StillComputing { stack });
-            }
+        if turns >= TURNS_MAX {
+            self.halt(&Report::StillComputing { stack: self.outermost_loop(&watched) });
         }
         exit
     }
@@ -247,7 +231,7 @@ impl Running<'_> {
         // The flag may be one that the handler of SIGTERM sets.
         let may_be_told = self.may_be_interrupted() || self.process().signals.awaits_requests();
         if watched.repeats && !may_be_told {
-            self.halt(&Report::Hung { stack: self.outermost_loop(&watched).0 });
+            self.halt(&Report::Hung { stack: self.outermost_loop(&watched) });
         }
         exit
     }

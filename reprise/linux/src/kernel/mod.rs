@@ -8,6 +8,7 @@ mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
+mod code_reads;
 mod cpuid;
 mod deadlock;
 mod debugger;
@@ -78,6 +79,8 @@ pub(crate) struct Kernel {
     pub root: EntryId,
     first_user: User,
     patches: Patches,
+    /// How many more accesses are to be searched for reads of those.
+    accesses_to_watch: u64,
     pub node: NodeId,
     pub hostname: String,
     pub processes: Slab<GuestProcess>,
@@ -129,8 +132,8 @@ pub(crate) struct GuestProcess {
     cpu_time: u64,
     group: u32,
     pub session: u32,
-    /// For a child of `vfork`, what it has of its parent's memory.
-    loan: Option<vfork::Loan>,
+    /// The child of `vfork` that has its memory.
+    borrower: Option<ProcessId>,
     pub memory: AddressSpace,
     pub descriptors: Slab<Descriptor>,
     pub directory: String,
@@ -302,6 +305,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
+            accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             root: command.root,

@@ -176,7 +176,7 @@ impl Kernel {
             parent_death_signal: 0,
             started_at: self.clock.on(libc::CLOCK_BOOTTIME),
             cpu_time: 0,
-            loan: None,
+            borrower: None,
             memory,
             descriptors: parent.descriptors.clone(),
             directory: parent.directory.clone(),

@@ -139,6 +139,10 @@ impl Running<'_> {
         }
         let mut next = self.choose();
         while let Some(thread) = next.filter(|_| !self.is_halted) {
+            if self.hold_for_loan(thread) {
+                next = self.choose();
+                continue;
+            }
             if self.threads[thread].process != self.current_process {
                 self.write_back_mappings();
             }
@@ -228,7 +232,7 @@ impl Running<'_> {
                 let Some(exit) = self.run_watched(early_load) else { return false };
                 exit
             } else {
-                self.run_guest()
+                self.run_noting_reads()
             };
             if exit == Exit::Turns {
                 exit = self.check_for_hang();
@@ -400,6 +404,7 @@ impl Running<'_> {
         let thread = self.thread();
         (thread.wait, thread.wakes_at) = (Some(wait), wakes_at);
         (thread.busy_slices, thread.yields, thread.computation) = Default::default();
+        self.note_wait_of_borrower();
         self.stretch_short_sleep();
         if matches!(wait, Wait::Futex { .. }) {
             self.check_for_lock_cycle();

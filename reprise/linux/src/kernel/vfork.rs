@@ -1,24 +1,30 @@
-//! The memory of a child of `vfork`. Two processes cannot have one address space, so a parent that has
-//! no other thread lends its own, and holds the child's copy meanwhile.
+//! The memory of a child of `vfork`. Two processes cannot have one address space, so the parent lends
+//! its own, and holds the child's copy meanwhile.
+//!
+//! Its other threads therefore cannot run until the child has ended or started another program. Linux
+//! may schedule them so too, unless the child waits.
 
-use super::{Kernel, ProcessId};
-
-pub(super) enum Loan {
-    Everything,
-    /// The top of the parent's stack as it was: its address and its bytes.
-    Stack(u64, Vec<u8>),
-}
+use super::{Kernel, NEVER, ProcessId, Running, ThreadId, Wait};
+use crate::Report;
 
 impl Kernel {
     pub(super) fn lend_memory_to(&mut self, child: ProcessId) {
         let parent = self.current_process;
-        self.processes[child].loan =
-            Some(if self.threads.find_all(|it| it.process == parent).len() == 1 {
-                self.swap_memory(parent, child);
-                Loan::Everything
-            } else {
-                self.top_of_stack()
-            });
+        self.processes[parent].borrower = Some(child);
+        self.swap_memory(parent, child);
+    }
+
+    /// The process whose memory one has.
+    fn lender_of(&self, child: ProcessId) -> Option<ProcessId> {
+        let parent = self.processes[child].living_parent()?;
+        (self.processes[parent].borrower == Some(child)).then_some(parent)
+    }
+
+    pub(super) fn return_loan(&mut self, child: ProcessId) {
+        if let Some(parent) = self.lender_of(child) {
+            self.processes[parent].borrower = None;
+            self.swap_memory(parent, child);
+        }
     }
 
     fn swap_memory(&mut self, parent: ProcessId, child: ProcessId) {
@@ -29,30 +35,26 @@ impl Kernel {
         }
     }
 
-    /// A child reports a failure to start through its parent's variables, so at least those of the
-    /// nearest callers are shared.
-    fn top_of_stack(&mut self) -> Loan {
-        const SHARED_BYTES: u64 = 4_096;
-        let top = self.thread().registers.rsp;
-        // The heap follows the main stack, and a part of the child's would not fit the parent's.
-        let heap = self.memory().stack_top();
-        let words = (top..top + SHARED_BYTES).step_by(8).take_while(|&at| at < heap || top >= heap);
-        let bytes = words.map_while(|at| self.memory().read::<[u8; 8]>(at).ok()).flatten();
-        Loan::Stack(top, bytes.collect())
+    /// Has a runnable thread wait if its process has lent its memory, and says whether so.
+    #[inline]
+    pub(super) fn hold_for_loan(&mut self, id: ThreadId) -> bool {
+        let thread = &mut self.threads[id];
+        let Some(child) = self.processes[thread.process].borrower else { return false };
+        (thread.wait, thread.wakes_at) = (Some(Wait::Vfork(child)), NEVER);
+        true
     }
+}
 
-    /// Passes what a child has changed on to its parent, which is about to run again.
-    pub(super) fn return_loan(&mut self, child: ProcessId) {
-        let loan = self.processes[child].loan.take();
-        let Some((loan, parent)) = loan.zip(self.processes[child].living_parent()) else { return };
-        let Loan::Stack(top, old) = loan else { return self.swap_memory(parent, child) };
-        let mut new = Vec::new();
-        if self.processes[child].memory.append(top, old.len(), &mut new).is_ok() {
-            for (at, (_, byte)) in (top..).zip(old.iter().zip(new)).filter(|(_, it)| *it.0 != it.1)
-            {
-                // Another thread of the parent may have unmapped it.
-                let _ = self.processes[parent].memory.write(at, byte);
-            }
+impl Running<'_> {
+    /// Called when the current thread begins to wait.
+    pub(super) fn note_wait_of_borrower(&mut self) {
+        let Some(parent) = self.lender_of(self.current_process) else { return };
+        if self.threads_of(parent).count() > 1 {
+            let reason =
+                "A child of `vfork` has waited, and its parent's other threads with it. On \
+                          Linux they would have run."
+                    .into();
+            self.host.emit(&Report::Departed { name: "a child of vfork that waits", reason });
         }
     }
 }

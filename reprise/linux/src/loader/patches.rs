@@ -7,7 +7,8 @@
 //!   distance. That one distance leads to the patch's *relay*, which jumps on to the stub. A thread
 //!   that lands inside a patch traps, and is sent to the same instruction in the stub.
 //! - **Reads.** A patch that never runs may lie in a table of constants. So before a program is
-//!   blamed, its run is made again with only the patches that ran. See [`Patches`].
+//!   blamed, its run is made again with only the patches that ran. See [`Patches`]. If the program
+//!   was seen to read one of those, no run can show what it would have done.
 
 use super::Executable;
 use super::elf::{Elf, Layout};
@@ -17,8 +18,8 @@ use crate::sys::pages::{self, Access};
 use reprise_host::Patches;
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
 
 /// No instruction starts with this byte, so it raises SIGILL.
 pub(super) const TRAP: u8 = 0x60;
@@ -51,18 +52,41 @@ pub(super) struct Patch {
     kind: Kind,
     /// It is known only in a run with [`Patches::Noting`].
     has_run: AtomicBool,
+    /// A bit for each of its bytes that such a run has read as data. The last stands for any further ones.
+    #[serde(skip)]
+    bytes_read: AtomicU32,
 }
 
 impl Patch {
     pub fn write(memory: &mut Layout, range: Range<u64>, kind: Kind) -> Patch {
         let (start, length) = (range.start as u32, (range.end - range.start) as u8);
-        let patch = Patch { start, length, kind, has_run: AtomicBool::new(false) };
+        let patch = Patch { start, length, kind, has_run: false.into(), bytes_read: 0.into() };
         memory.get_mut(range).copy_from_slice(&patch.bytes());
         patch
     }
 
     pub fn range(&self) -> Range<u64> {
         self.start.into()..u64::from(self.start) + u64::from(self.length)
+    }
+
+    fn bit_of(&self, address: u64) -> u32 {
+        1 << (address - self.range().start).min(u64::from(u32::BITS - 1))
+    }
+
+    /// The addresses at which the bytes that it covers read as a system call that nothing would trap.
+    fn open_calls(&self, original: &[u8]) -> Vec<u64> {
+        let pairs = self.range().zip(original.windows(2));
+        let calls =
+            pairs.filter(|(_, pair)| !crate::sys::traps::has_backstop() && is_system_call(pair));
+        calls.map(|(address, _)| address).collect()
+    }
+
+    /// Whether a run with this choice of patches must have it.
+    fn must_stay(&self, original: &[u8], choice: Patches) -> bool {
+        self.has_run.load(Relaxed)
+            && (choice != Patches::Needed
+                || reaches_the_world(original)
+                || !self.open_calls(original).is_empty())
     }
 
     fn bytes(&self) -> Vec<u8> {
@@ -152,28 +176,18 @@ impl Executable {
             let covered_by = |patch: &Patch| {
                 &original[(patch.range().start - section.start) as usize..][..patch.length.into()]
             };
-            // Without the backstop, a run that goes another way could make a real system call there.
-            let open_calls = |patch: &Patch| {
-                let pairs = patch.range().zip(covered_by(patch).windows(2));
-                pairs.filter(|(_, pair)| !crate::sys::traps::has_backstop() && is_system_call(pair))
-            };
-            let must_stay = |patch: &Patch| {
-                patch.has_run.load(Relaxed)
-                    && (choice != Patches::Needed
-                        || reaches_the_world(covered_by(patch))
-                        || open_calls(patch).next().is_some())
-            };
             self.change_code(base, section.clone(), || {
                 if choice != Patches::Noting {
                     pages::write(base + section.start, original);
                 }
                 for patch in patches {
-                    if must_stay(patch) {
+                    if patch.must_stay(covered_by(patch), choice) {
                         self.put(base, patch);
                     } else if choice == Patches::Noting {
                         pages::write(base + patch.range().start, &[TRAP]);
                     } else {
-                        for (address, _) in open_calls(patch) {
+                        // A run that goes another way must not make a real system call there.
+                        for address in patch.open_calls(covered_by(patch)) {
                             pages::write(base + address, &[TRAP]);
                         }
                     }
@@ -181,6 +195,30 @@ impl Executable {
             });
         }
         self.let_code_run(base);
+    }
+
+    /// Notes that the program has read some bytes as data.
+    pub fn note_read(&self, bytes: Range<u64>) {
+        let patches = &self.stubs.patches;
+        let before = &patches[..patches.partition_point(|it| it.range().start < bytes.end)];
+        for patch in before.iter().rev().take_while(|it| it.range().end > bytes.start) {
+            let read = patch.range().filter(|address| bytes.contains(address));
+            patch.bytes_read.fetch_or(read.fold(0, |bits, at| bits | patch.bit_of(at)), Relaxed);
+        }
+    }
+
+    /// Whether a byte that the program has read differs from its file's even with this choice.
+    pub fn misleads(&self, choice: Patches) -> bool {
+        let mut read = self.stubs.patches.iter().filter(|it| it.bytes_read.load(Relaxed) != 0);
+        read.any(|patch| {
+            let elf = Elf::parse(self.original).ok();
+            let Some(original) = elf.and_then(|it| it.bytes_at(&patch.range())) else {
+                return true;
+            };
+            let was_read =
+                |&address: &u64| patch.bytes_read.load(Relaxed) & patch.bit_of(address) != 0;
+            patch.must_stay(original, choice) || patch.open_calls(original).iter().any(was_read)
+        })
     }
 
     fn put(&self, base: u64, patch: &Patch) {

@@ -1,6 +1,7 @@
 //! What one process or thread sees of another, compared with real Linux.
 
 use crate::lab::Program;
+use reprise_linux::Report;
 use serde_json::json;
 use std::sync::LazyLock;
 
@@ -59,8 +60,7 @@ fn a_child_of_vfork_shares_all_memory() {
 }
 
 #[test]
-#[should_panic(expected = "it differs from Linux")]
-fn known_issue_a_child_of_vfork_shares_all_memory_with_several_threads() {
+fn a_child_of_vfork_shares_all_memory_with_several_threads() {
     agrees("shared_by_vfork_among_threads");
 }
 
@@ -71,7 +71,14 @@ fn a_child_of_vfork_never_changes_only_the_start_of_its_parents_heap() {
 }
 
 #[test]
-#[should_panic(expected = "it differs from Linux")]
-fn known_issue_a_udp_socket_that_is_connected_over_ipv6_can_send_over_ipv4() {
-    agrees("both_families");
+fn a_reset_ends_time_wait() {
+    agrees("reset_in_time_wait");
+}
+
+#[test]
+fn calls_that_would_differ_from_linuxs_are_unsupported() {
+    for case in ["both_families", "connected_to_itself", "same_two_addresses"] {
+        let reports = PROGRAM.simulate(case, 1, json!([])).reports;
+        assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
+    }
 }

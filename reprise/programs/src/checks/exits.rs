@@ -227,6 +227,7 @@ impl Exits {
             | Report::CommandReceived { .. }
             | Report::Chose
             | Report::LeftOut { .. }
+            | Report::Departed { .. }
             | Report::CommandEnded { .. }
             | Report::Panicked { .. }
             | Report::Uncaught

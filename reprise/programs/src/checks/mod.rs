@@ -2,13 +2,13 @@
 
 pub mod assertions;
 pub mod computations;
+pub mod departures;
 pub mod disk_model;
 mod exceptions;
 mod excuses;
 pub mod exits;
 pub mod flushing;
 pub mod keys;
-pub mod left_out;
 pub mod liveness;
 mod logged;
 mod logs;

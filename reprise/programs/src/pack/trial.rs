@@ -104,11 +104,10 @@ pub fn note_sdk_line(machine: NodeId, process: Option<u32>, line: &str) {
 /// its plan.
 pub fn wait_for_set_up(world: &dyn Inspector) -> Option<Span> {
     let (description, since_boot) = (&loaded().description, world.since_boot());
-    // A program may hide the SDK's name, so one that has yet to serve may still be setting up.
-    let is_waiting =
-        |it: &Trial| it.first_success.is_none() && world.event_number() < WAITING_EVENTS_MAX;
+    // A program may hide the SDK's name, so any system gets the time while that is cheap.
+    let is_cheap = world.event_number() < WAITING_EVENTS_MAX;
     let may_yet_call =
-        note(|it| (it.uses_sdk || has_sought_sdk() || is_waiting(it)) && !it.completed_setup)?;
+        note(|it| (it.uses_sdk || has_sought_sdk() || is_cheap) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
     (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
         .then(|| left.min(since_boot))

@@ -6,8 +6,8 @@ mod reports;
 mod visit;
 
 use crate::checks::computations::Computations;
+use crate::checks::departures::Departures;
 use crate::checks::exits::Exits;
-use crate::checks::left_out::LeftOut;
 use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
@@ -52,7 +52,7 @@ pub struct Programs {
     redis: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
-    left_out: LeftOut,
+    departures: Departures,
     visit: visit::Visit,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
@@ -148,7 +148,7 @@ impl System for Programs {
             is_live: false,
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
-            left_out: LeftOut::default(),
+            departures: Departures::default(),
             visit: visit::Visit::default(),
             is_from_tool: false,
             proofs: Proofs::default(),
@@ -245,7 +245,7 @@ impl System for Programs {
         }
         let Err(never_ready) = checked else { return Ok(()) };
         bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
-            .map_err(|violation| self.left_out.excuse(clients, violation))
+            .map_err(|violation| self.departures.judge(clients, violation))
     }
 
     fn is_ready(&self) -> bool {
@@ -361,6 +361,10 @@ impl System for Programs {
 
     fn last_progress(&self) -> Option<Span> {
         self.redis.as_ref()?.last_progress()
+    }
+
+    fn departures(&self) -> Vec<reprise_plan::Departure> {
+        self.departures.all()
     }
 
     fn uncounted_probes(&self) -> Vec<&'static str> {
@@ -510,6 +514,6 @@ impl Programs {
 
     fn with_caveats(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
-        self.left_out.excuse(world, violation)
+        self.departures.judge(world, violation)
     }
 }

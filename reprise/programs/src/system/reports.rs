@@ -14,7 +14,7 @@ use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
 use reprise::{Inspector, NodeId, Observation, Violation};
 use reprise_linux::{HISTORY_PREFIX, LongComputation, Origin, Report, Stream, Writer};
-use reprise_plan::{Catalog, FaultKind};
+use reprise_plan::{Catalog, Departure, FaultKind};
 
 fn counts_in_encore(report: &Report) -> bool {
     matches!(
@@ -112,14 +112,13 @@ impl Programs {
                     self.end_test_command(world, tag as usize, code)
                 }
                 Some(Report::LeftOut { path }) => {
-                    // What has gone wrong so far is not for want of that file.
-                    if self.left_out.is_empty() {
-                        self.check_so_far(world)
-                            .err()
-                            .filter(|it| it.kind().is_bug())
-                            .map_or(Ok(()), Err)?;
-                    }
-                    self.left_out.note(node, path);
+                    self.check_before_departure(world)?;
+                    self.departures.note_left_out(world.now(), node, path);
+                    Ok(())
+                }
+                Some(Report::Departed { name, reason }) => {
+                    self.check_before_departure(world)?;
+                    self.departures.note(world.now(), Departure::new(*name, reason));
                     Ok(())
                 }
                 Some(Report::Chose) => {
@@ -193,6 +192,14 @@ impl Programs {
             },
             _ => Ok(()),
         }
+    }
+
+    /// What has gone wrong before the first departure is not for that reason.
+    fn check_before_departure(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        if !self.departures.is_empty() {
+            return Ok(());
+        }
+        self.check_so_far(world).err().filter(|it| it.kind().is_bug()).map_or(Ok(()), Err)
     }
 
     fn end_stop(&mut self, world: &dyn Inspector, node: NodeId) {

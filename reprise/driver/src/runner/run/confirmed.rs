@@ -7,7 +7,7 @@
 use super::runner::FRESH;
 use super::{Input, Run, RunError, Runner};
 use reprise_plan::protocol::{Limits, Patches, Reply, Request, Tracing};
-use reprise_plan::{TraceHash, Violation};
+use reprise_plan::{Departure, TraceHash, Violation};
 use std::collections::BTreeSet;
 
 /// How often that is tried while its processes keep vanishing.
@@ -40,18 +40,15 @@ impl Runner {
             return Ok(());
         }
         self.confirmations.refuted = Some(run.trace_hash);
-        let unsupported = Violation {
-            property: Violation::UNSUPPORTED.into(),
-            symptom: "data among a program's instructions".into(),
-            summary: format!(
-                "A program reads bytes that the simulator took for instructions, and rewrote. It \
-                 does not emulate that, so what followed is not a bug in the program: {}",
-                violation.summary
-            ),
-            ..violation
-        };
+        let departure = Departure::new(
+            "data among a program's instructions",
+            "A program reads bytes that the simulator took for instructions, and rewrote.",
+        );
+        let unsupported = departure.doubt(violation);
         run.failure = Some(unsupported.clone().into());
-        run.outcome.as_mut().expect("it had a violation").violation = Some(unsupported);
+        let outcome = run.outcome.as_mut().expect("it had a violation");
+        outcome.violation = Some(unsupported);
+        outcome.departures.insert(0, departure);
         Ok(())
     }
 

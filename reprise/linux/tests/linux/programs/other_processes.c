@@ -177,9 +177,43 @@ static void both_families(void) {
     SHOW(sendto(sender, "x", 1, 0, (void *)&second, sizeof second));
 }
 
+// Binds a TCP socket. An address with no port is given one.
+static int bound_to(struct sockaddr_in *address, int reuses) {
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    setsockopt(fd, SOL_SOCKET, SO_REUSEADDR, &reuses, sizeof reuses);
+    if (bind(fd, (void *)address, sizeof *address)) return close(fd), -1;
+    return getsockname(fd, (void *)address, &(socklen_t){sizeof *address}), fd;
+}
+
+static void reset_in_time_wait(void) {
+    for (int resets = 0; resets < 2; resets++) {
+        struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+        int listener = bound_to(&address, 0), client = socket(AF_INET, SOCK_STREAM, 0);
+        listen(listener, 1), connect(client, (void *)&address, sizeof address);
+        close(accept(listener, NULL, NULL)), close(listener), read(client, text, 1);
+        setsockopt(client, SOL_SOCKET, SO_LINGER, &(struct linger){resets, 0}, sizeof(struct linger));
+        close(client);
+        int tries = resets ? 1000 : 1;
+        while (tries > 0 && (usleep(10000), bound_to(&address, 0) < 0)) tries--;
+        SHOW(tries > 0);
+    }
+}
+
+static void connected_to_itself(void) {
+    struct sockaddr_in address = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    SHOW(connect(bound_to(&address, 0), (void *)&address, sizeof address));
+}
+
+static void same_two_addresses(void) {
+    struct sockaddr_in to = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}}, from = to;
+    listen(bound_to(&to, 0), 2);
+    for (int count = 0; count < 2; count++) SHOW(connect(bound_to(&from, 1), (void *)&to, sizeof to));
+}
+
 int main(int count, char **words) {
     setvbuf(stdout, NULL, _IOLBF, 0);
 #define CASE(name) if (!strcmp(words[1], #name)) name();
     CASE(credentials) CASE(senders) CASE(proc) CASE(devices) CASE(removed_directory) CASE(parent_thread) CASE(signal_stack)
     CASE(cpu_clocks) CASE(shared_by_vfork) CASE(shared_by_vfork_among_threads) CASE(both_families)
+    CASE(reset_in_time_wait) CASE(connected_to_itself) CASE(same_two_addresses)
 }

@@ -114,7 +114,7 @@ impl World<'_> {
                 ..
             } = *socket
             {
-                self.tcp.time_waits.insert((node, port), self.now + super::TIME_WAIT);
+                self.tcp.time_waits.insert((node, port, id), self.now + super::TIME_WAIT);
             }
             self.emit(id, Payload::End, 0);
         }

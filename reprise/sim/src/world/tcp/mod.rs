@@ -44,8 +44,8 @@ pub(super) struct Tcp {
     in_use: BTreeSet<(NodeId, SocketId)>,
     draws: BTreeMap<u64, Draws>,
     ports_chosen: BTreeMap<u64, u16>,
-    /// When the last accepted connection on each port leaves TIME_WAIT.
-    time_waits: BTreeMap<(NodeId, u16), u64>,
+    /// When each accepted connection leaves TIME_WAIT, unless it is reset.
+    time_waits: BTreeMap<(NodeId, u16, SocketId), u64>,
 }
 
 /// How a socket's owner hears of it.
@@ -279,8 +279,11 @@ impl World<'_> {
         tcp.in_use = tcp.in_use.iter().map(|&(node, id)| (moved(node), id)).collect();
         tcp.listeners =
             tcp.listeners.iter().map(|(&(node, port), &id)| ((moved(node), port), id)).collect();
-        tcp.time_waits =
-            tcp.time_waits.iter().map(|(&(node, port), &end)| ((moved(node), port), end)).collect();
+        tcp.time_waits = tcp
+            .time_waits
+            .iter()
+            .map(|(&(node, port, id), &end)| ((moved(node), port, id), end))
+            .collect();
     }
 
     /// What a machine's kernel does when its process dies.
@@ -292,9 +295,15 @@ impl World<'_> {
     }
 
     pub fn ports_in_time_wait(&self, node: NodeId) -> Vec<(u16, Span)> {
-        let ends = self.tcp.time_waits.range((node, 0)..=(node, u16::MAX));
-        ends.filter_map(|(&(_, port), end)| Some((port, Span::micros(end.checked_sub(self.now)?))))
-            .collect()
+        let mut ports = BTreeMap::<u16, Span>::new();
+        for (&(machine, port, id), &end) in &self.tcp.time_waits {
+            if machine == node && end >= self.now && self.tcp.sockets[id.0 as usize].error.is_none()
+            {
+                let left = ports.entry(port).or_default();
+                *left = Span::micros(end - self.now).max(*left);
+            }
+        }
+        ports.into_iter().collect()
     }
 
     /// A machine that loses power forgets its connections without a word, and what it had sent that
@@ -302,7 +311,7 @@ impl World<'_> {
     pub fn forget_sockets(&mut self, node: NodeId) {
         assert!(self.machine(node).power == Power::Off);
         self.close_sockets(node);
-        self.tcp.time_waits.retain(|&(machine, _), _| machine != node);
+        self.tcp.time_waits.retain(|&(machine, ..), _| machine != node);
         for id in self.sockets_on(node) {
             self.fail_socket(id, SocketError::Reset);
             self.release(id);

@@ -1,0 +1,83 @@
+//! Finds out whether a program reads the bytes that the rewriter has patched, as a self-test does.
+//!
+//! A run with [`Patches::Noting`] comes before any program is blamed. Its threads run from
+//! [watched copies](crate::memory), which change nothing that they can see. The run after it has as
+//! few patches as it can, and is a departure if one that was read is still among them.
+
+use super::Running;
+use crate::Report;
+use crate::sys::PAGE;
+use crate::sys::switch::{Exit, LOG_ENTRIES};
+use reprise_host::Patches;
+
+/// So many accesses are watched in each life of a node. A self-test comes at the start, and this is
+/// enough for one of many megabytes.
+const ACCESSES_MAX: u64 = 1 << 26;
+
+pub(super) fn accesses_to_watch(patches: Patches) -> u64 {
+    if patches == Patches::Noting { ACCESSES_MAX } else { 0 }
+}
+
+impl Running<'_> {
+    /// As [`Running::run_guest`], and notes the patches that it reads if this run is for that.
+    #[inline(always)]
+    pub(super) fn run_noting_reads(&mut self) -> Exit {
+        if self.accesses_to_watch == 0 { self.run_guest() } else { self.watch_reads() }
+    }
+
+    #[cold]
+    fn watch_reads(&mut self) -> Exit {
+        self.arena.processor.open_log(LOG_ENTRIES);
+        loop {
+            if let Err(exit) = self.run_to_access() {
+                self.note_logged_reads(LOG_ENTRIES);
+                return exit.unwrap_or_else(|| self.run_guest());
+            }
+            if self.arena.processor.room_in_log() > 0 {
+                continue; // It has met an alarm that a fault has left set.
+            }
+            self.note_logged_reads(LOG_ENTRIES);
+            if self.accesses_to_watch == 0 {
+                self.leave_copy(Exit::Unlinked);
+                return self.run_guest();
+            }
+            self.arena.processor.open_log(LOG_ENTRIES);
+        }
+    }
+
+    /// Looks through what has been logged since there was room for so many accesses.
+    pub(super) fn note_logged_reads(&mut self, room: u64) {
+        const CACHED_PAGES: usize = 64;
+        if self.accesses_to_watch == 0 {
+            return;
+        }
+        let left = self.arena.processor.room_in_log();
+        self.accesses_to_watch = self.accesses_to_watch.saturating_sub(room - left);
+        let mut data_pages = [0; CACHED_PAGES];
+        for access in (left + 1..=room).map(|place| self.arena.processor.logged(place)) {
+            let page = access.address / PAGE;
+            let cached = &mut data_pages[page as usize % CACHED_PAGES];
+            if *cached == page {
+                continue;
+            } else if !self.memory().marks.runnable.contains(access.address) {
+                *cached = page;
+            } else if let Some(module) = self.memory().module_at(access.address) {
+                let start = access.address - module.base;
+                module.executable.note_read(start..start + u64::from(access.width));
+            }
+        }
+    }
+
+    /// Called as a node boots.
+    pub fn report_misleading_patches(&mut self) {
+        if !matches!(self.patches, Patches::Noted | Patches::Needed) {
+            return;
+        }
+        let Some(file) = self.image.code.values().find(|it| it.misleads(self.patches)) else {
+            return;
+        };
+        let reason =
+            format!("A program reads code of {} that the simulator must rewrite.", file.name);
+        self.host.emit(&Report::Departed { name: "data among a program's instructions", reason });
+    }
+}
