@@ -24,5 +24,5 @@ Writing it showed one more: a Unix socket was known by its path, so it did not f
 ## What it leaves out
 - **Nagle's algorithm and delayed acknowledgements** made 15 of 1,500 seeds differ by timing alone, so its sockets have `TCP_NODELAY`.
 - **A TCP socket that is used again after `connect` has reported a failure.** Linux gave `EINVAL` for some such calls, and POSIX leaves them open.
-- **One IPv6 socket that talks to both families.** Linux lets a UDP socket that is connected to `::1` send to IPv4 addresses, and the emulation does not.
-- **A port whose TIME_WAIT a reset has ended early,** and two connections with the same two addresses. The emulation keeps the first for a minute, and allows the second.
+- **One IPv6 socket that talks to both families,** a connection to itself, and two connections with the same two addresses. Each is [`unsupported`](doubted-failures.md).
+- **A port whose TIME_WAIT a reset has ended early,** since that depends on timing. A test of its own compares it.

@@ -154,8 +154,9 @@ pub const HISTORY_PREFIX: &str = "history: ";
 pub struct Writer {
     /// The tag of the [spawned](crate::Spawn) command that it is part of.
     pub command: Option<u32>,
-    /// Whether its session has read bytes from another machine, or from any socket if it is a command.
-    pub has_had_input: bool,
+    /// Whether its session has read bytes from another machine, or from any socket if it is a command,
+    /// and the latest are not known to be an error.
+    pub follows_reply: bool,
 }
 
 /// What is known of where a line's words come from.

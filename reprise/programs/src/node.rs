@@ -377,9 +377,9 @@ impl Node for ProgramNode {
 
     fn terminate(&mut self, host: &mut dyn Host) {
         let signal = loaded().description.machines[self.node.index()].stop_signal;
-        let is_first_request = self.process.as_ref().is_some_and(|it| !it.borrow().is_stopping());
-        self.with_process(host, |process, host| process.ask_to_stop(signal, host));
-        if is_first_request {
+        // A supervisor asks once, and then waits.
+        if self.process.as_ref().is_some_and(|process| !process.borrow().is_stopping()) {
+            self.with_process(host, |process, host| process.ask_to_stop(signal, host));
             self.look_at_stop(host);
         }
     }

@@ -233,7 +233,11 @@ fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
 
 #[test]
 fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
-    let late = r#"(while :; do echo history: 1 read k; echo history: 1 ok nil; sleep 1; done) &
-        sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
-    run(&system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$"), 0, HUNT);
+    let serve = "(while :; do echo history: 1 read k; echo history: 1 ok nil; sleep 1; done) &";
+    let late = r#"sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
+    let workdir = system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$");
+    let file = workdir.read("reprise.toml");
+    workdir
+        .write("reprise.toml", &file.replace("if [ ! -e a ]", &format!("{serve} if [ ! -e a ]")));
+    run(&workdir, 0, HUNT);
 }

@@ -5,6 +5,7 @@ use crate::{compile_source, run};
 use serde_json::{Value, json};
 use std::process::Command;
 
+const MAY_EXIT: &str = "may_exit_with = [1]\n";
 const PYTHON: &str = "/usr/bin/python3";
 
 /// Prints its first argument, and then exits with its second, if it has one. With `SYNC` set, it
@@ -65,7 +66,7 @@ fn a_client_that_exits_with_an_error_is_a_finding_unless_it_may() {
 
 #[test]
 fn a_node_may_exit_on_purpose_or_log_a_stack_but_may_not_leave_an_exception_uncaught() {
-    let node = |arguments: &[&str]| machine("node", "./say", arguments);
+    let node = |arguments: &[&str]| machine("node", "./say", arguments) + MAY_EXIT;
     violation(&node(&["the lease is lost", "1"]), 0);
     violation(&node(&[JAVA.split_once("\" ").unwrap().1, "1"]), 0);
     let symptom = |arguments: &[&str]| violation(&node(arguments), 1)["symptom"].clone();
@@ -116,7 +117,7 @@ fn check_python(arguments: &[&str], first_way: usize) {
         "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\", \"/site-packages/framework.py\" = \"framework.py\" }}\n\
          settings.way = {{ default = 0, range = [0, 15], percent = 0 }}\n{1}env.PYTHONPATH = \"/\"",
         library.trim(),
-        machine("node", PYTHON, arguments)
+        machine("node", PYTHON, arguments) + MAY_EXIT
     );
     let (workdir, source) = (system(&machines, ""), include_str!("exits.py"));
     workdir.write("exits.py", source);
@@ -152,7 +153,8 @@ fn pythons_own_handler_hides_no_uncaught_exception() {
         let script = format!(
             "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n{script}"
         );
-        violation(&machine("node", PYTHON, &["-S", "-c", &script]), status)["symptom"].clone()
+        violation(&(machine("node", PYTHON, &["-S", "-c", &script]) + MAY_EXIT), status)["symptom"]
+            .clone()
     };
     let hook = |body| format!("import traceback\nsys.excepthook = lambda *it: {body}\n[][0]");
     let to_file = "traceback.print_exception(*it, file=open('errors', 'a', 1))";

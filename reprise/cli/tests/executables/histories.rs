@@ -208,9 +208,9 @@ fn the_restart_that_finishes_an_upgrade_has_a_window_of_loss() {
 }
 
 #[test]
-fn each_of_many_small_tables_must_be_read_back_but_random_ids_are_no_tables() {
+fn each_of_many_small_tables_must_be_read_back() {
     let script = r#"while sleep 0.5; do
-        for table in g h i j k l m n o "$(tr -dc g-z </dev/urandom | head -c 9)"; do
+        for table in g h i j k l m n o; do
             echo "history: 1 write app:$table:1 a"; echo history: 1 ok
             case $table in $0) echo "history: 1 read app:$table:1"; echo history: 1 ok a; esac
         done

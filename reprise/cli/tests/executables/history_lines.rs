@@ -115,7 +115,10 @@ fn a_line_that_no_check_would_see_is_no_pass_after_a_fault_either() {
 
 #[test]
 fn a_fatal_error_is_a_panic_only_with_the_stacks_of_go() {
-    run(&after_restart("echo fatal error: stale lock; exit 1"), 0, HUNT);
+    let exiting = after_restart("echo fatal error: stale lock; exit 1");
+    let file = exiting.read("reprise.toml");
+    exiting.write("reprise.toml", &file.replace("[[node]]", "[[node]]\nmay_exit_with = [1]"));
+    run(&exiting, 0, HUNT);
     let go = "echo fatal error: concurrent map writes; echo; echo 'goroutine 7 [running]:'; exit 2";
     assert_eq!(run(&after_restart(go), 1, HUNT)["findings"][0]["symptom"], "concurrent map writes");
 }
@@ -168,7 +171,9 @@ fn a_hunt_must_read_back_each_kind_of_key_that_it_writes() {
     let part = write("order:$n") + &write("order:$n:state") + &read("order:1:state");
     assert!(hunt(part, 2).contains("`order*`"));
 
-    hunt(write("order:Q${n}Z") + &write("order:QZZ") + &read("order:Q1Z"), 0);
+    let with_id = |id: &str| write("order:Q${n}Z") + &write(id) + &read("order:Q1Z");
+    hunt(with_id("order:$(tr -dc A-Z </dev/urandom | head -c 9)"), 0);
+    assert!(hunt(with_id("order:QZZ"), 2).contains("`order*QZZ*`"));
     let tables = ('g'..='o').map(|it| format!("app:{it}:1")).map(|it| write(&it) + &read(&it));
     let audits = (0..8).map(|it| write(&format!("app:audit:{it}")));
     assert!(hunt(tables.chain(audits).collect(), 2).contains("`app*audit*`"));

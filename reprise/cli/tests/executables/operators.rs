@@ -158,10 +158,7 @@ fn a_step_that_only_hangs_or_fails_with_no_fault_to_blame_is_no_pass() {
     for script in ["sleep 999", "false"] {
         assert!(hunt(script, 2).contains("the step `look`"));
     }
-    hunt(
-        "while :; do (exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 0.1 <&3); sleep 0.3; done",
-        0,
-    );
+    hunt("sleep 1", 0);
 }
 
 #[test]

@@ -88,7 +88,7 @@ fn a_template_that_cannot_work_is_refused() {
 const HUNT: &str = "hunt --seeds 0..6 --jobs 1 --no-shrink";
 /// It succeeds if the server gives a reply that is no error.
 const REQUEST: &str =
-    "(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3 && [[ $REPLY != -* ]])";
+    "(exec 3<>/dev/tcp/10.0.0.1/5000; echo >&3; read -t 1 <&3; [[ $REPLY == [!-]* ]])";
 /// It tolerates errors, and reaches an assertion after any other reply.
 static ASK: LazyLock<String> = LazyLock::new(|| {
     let fields =

@@ -54,7 +54,7 @@ static void ask(void) {
         int connection = socket(AF_INET, SOCK_STREAM, 0);
         setsockopt(connection, SOL_SOCKET, SO_RCVTIMEO, &(struct timeval){0, 200000}, sizeof(struct timeval));
         char reply[99];
-        int is_served = !connect(connection, (void *)&server, 16) && read(connection, reply, sizeof reply) > 0 && *reply != 'E' && *reply != '-';
+        int is_served = !connect(connection, (void *)&server, 16) && read(connection, reply, sizeof reply) > 0 && *reply != 'E';
         failures = is_served ? 0 : failures + 1;
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();

@@ -425,7 +425,7 @@ fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history()
     assert_eq!(replying("HTTP/1.1 200 OK", "HTTP/1.1 503 No leader", 1), "no replies");
     assert_eq!(replying("+OK", "-LOADING still", 1), "no replies");
     replying("HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", 0);
-    replying("-NOAUTH log in", "-NOAUTH log in", 0);
+    replying("-NOAUTH log in", "-NOAUTH log in", 2);
 }
 
 #[test]

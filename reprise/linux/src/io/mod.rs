@@ -21,6 +21,7 @@ mod paths;
 mod permissions;
 mod poll;
 mod quotations;
+mod replies;
 mod root_file;
 mod sdk;
 mod shared_mappings;
@@ -129,8 +130,8 @@ pub(crate) struct Io {
     ports_assigned: u16,
     /// When input from another machine may next be reported.
     next_report_of_input: u64,
-    /// The sessions that have had such input, or any from a socket if they are commands.
-    sessions_with_input: std::collections::BTreeSet<u32>,
+    /// The latest such input of each session. For a command, that from any socket counts.
+    latest_replies: BTreeMap<u32, replies::Reply>,
     /// By port, the latest connection to enter TIME_WAIT.
     time_waits: BTreeMap<u16, tcp::TimeWait>,
     timers: Vec<ObjectId>,
@@ -179,7 +180,7 @@ impl Io {
             local_routes: BTreeMap::new(),
             ports_assigned: 0,
             next_report_of_input: 0,
-            sessions_with_input: Default::default(),
+            latest_replies: BTreeMap::new(),
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
             locks: Vec::new(),

@@ -1,6 +1,7 @@
 //! TCP sockets, on the simulator's connections.
 
 use super::addresses::{Address, Route, on_network_of};
+use super::replies::Reply;
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
@@ -25,6 +26,7 @@ pub(super) struct Connection {
     is_accepted: bool,
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
+    reply: Reply,
 }
 
 impl Connection {
@@ -36,6 +38,7 @@ impl Connection {
             input_shut: false,
             is_accepted: !is_connecting,
             holds_port,
+            reply: Reply::default(),
         }
     }
 }
@@ -294,7 +297,8 @@ impl Running<'_> {
         bytes.truncate(result.unwrap_or(0));
         if !bytes.is_empty() {
             let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-            self.report_input(from);
+            let reply = self.connection(id).reply.read(if peeks { &[] } else { bytes });
+            self.report_input(from, reply);
         }
         match result {
             Ok(_) => Ok(()),
@@ -311,6 +315,7 @@ impl Running<'_> {
 
     pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let socket = self.connection(id).socket;
+        self.connection(id).reply = Reply::default();
         match self.machine().send(socket, bytes) {
             Ok(count) => Ok(count),
             Err(SocketError::WouldBlock) => Err(EAGAIN),

@@ -2,6 +2,7 @@
 
 use super::addresses::Address;
 use super::control_messages::Ancillary;
+use super::replies::Reply;
 use super::{Kind, ObjectId};
 use crate::errno::{
     EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EOPNOTSUPP, EPIPE, ESPIPE, Errno, Result,
@@ -232,7 +233,7 @@ impl Running<'_> {
             Kind::Udp(inbox) => {
                 let from = inbox.next_sender();
                 self.read_datagram(id, most, peeks, bytes)?;
-                self.report_input(from);
+                self.report_input(from, Reply::default().read(bytes));
             }
             Kind::Tcp(_) if most == 0 => {}
             // Unlike `read`, `recvmsg` always has a flag, and takes objects even with no room for bytes.
@@ -250,14 +251,14 @@ impl Running<'_> {
     }
 
     /// Tells the checks that something has come from an address, if that is another machine's.
-    pub(super) fn report_input(&mut self, from: Option<SocketAddr>) {
+    pub(super) fn report_input(&mut self, from: Option<SocketAddr>, reply: Reply) {
         const INTERVAL: u64 = 100_000_000;
         let Some(from) = from else { return };
         let command = self.own_spawn();
         let is_remote = self.machine_at(from.ip()) != Some(self.node);
         if is_remote || command.is_some() {
             let session = self.process().session;
-            self.io.sessions_with_input.insert(session);
+            self.io.latest_replies.insert(session, reply);
         }
         if let Some(crate::Spawn { tag, .. }) = command {
             self.host.emit(&crate::Report::CommandReceived { tag });
@@ -270,9 +271,10 @@ impl Running<'_> {
 
     /// Who is printing a line.
     pub fn writer(&self) -> crate::Writer {
+        let reply = self.io.latest_replies.get(&self.process().session);
         crate::Writer {
             command: self.own_spawn().map(|spawn| spawn.tag),
-            has_had_input: self.io.sessions_with_input.contains(&self.process().session),
+            follows_reply: reply.is_some_and(|reply| !reply.is_error()),
         }
     }
 

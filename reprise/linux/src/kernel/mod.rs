@@ -103,6 +103,8 @@ pub(crate) struct Kernel {
     is_halted: bool,
     /// The signal by which a fault has asked it to stop, if one has.
     stop_signal: Option<i32>,
+    /// False if it ignored that signal, and so has not begun to stop.
+    has_taken_stop_signal: bool,
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<processes::Refusal>,
     missed_hint: Option<address_hints::MissedHint>,
@@ -326,6 +328,7 @@ impl Kernel {
             threads_started: 0,
             is_halted: false,
             stop_signal: None,
+            has_taken_stop_signal: false,
             refused: None,
             missed_hint: None,
             digest: 0,

@@ -290,6 +290,8 @@ impl Running<'_> {
     /// The `terminate` fault.
     pub fn terminate(&mut self, signal: i32) {
         self.stop_signal = Some(signal);
+        self.has_taken_stop_signal |=
+            self.processes.get(MAIN).is_some_and(|main| !main.signals.ignores(signal));
         // As in a container, a sender outside has no ID.
         self.signal_process(MAIN, info(signal, libc::SI_USER, 0));
     }

@@ -1,13 +1,11 @@
 //! Whether a node that has been asked to stop has a reason not to have stopped yet.
 
-use super::{Kernel, MAIN, Running, Wait};
+use super::{Kernel, Running, Wait};
 use crate::Report;
 
 impl Kernel {
-    /// A program that ignores the signal has not begun to stop.
     pub fn is_stopping(&self) -> bool {
-        let asked = self.stop_signal.zip(self.processes.get(MAIN));
-        !self.is_halted && asked.is_some_and(|(signal, main)| !main.signals.ignores(signal))
+        !self.is_halted && self.has_taken_stop_signal
     }
 
     /// Whether only the node's own code could end this wait.

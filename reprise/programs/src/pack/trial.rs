@@ -102,12 +102,14 @@ pub fn note_sdk_line(machine: NodeId, process: Option<u32>, line: &str) {
 
 /// How much longer to go on, if this is a trial. It must not miss the end of a set-up that outlasts
 /// its plan.
-pub fn wait_for_set_up(world: &dyn Inspector) -> Option<Span> {
+pub fn wait_for_set_up(world: &dyn Inspector, is_all_tested: bool) -> Option<Span> {
     let (description, since_boot) = (&loaded().description, world.since_boot());
-    // A program may hide the SDK's name, so any system gets the time while that is cheap.
+    // A program may hide the SDK's name, so any system gets the time while that is cheap. But that
+    // time must not let the trial test what other runs cannot.
     let is_cheap = world.event_number() < WAITING_EVENTS_MAX;
+    let may_hide_it = |trial: &Trial| is_cheap && (is_all_tested || trial.first_success.is_none());
     let may_yet_call =
-        note(|it| (it.uses_sdk || has_sought_sdk() || is_cheap) && !it.completed_setup)?;
+        note(|it| (it.uses_sdk || has_sought_sdk() || may_hide_it(it)) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
     (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
         .then(|| left.min(since_boot))

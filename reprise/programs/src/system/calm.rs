@@ -22,10 +22,12 @@ impl Programs {
             world.reports(LIVENESS.0)
         } else {
             self.is_live = true;
-            if let Some(more) = trial::wait_for_set_up(world) {
+            let is_all_tested =
+                description.trial.has_final_calls || self.check_all_was_tested(world).is_ok();
+            if let Some(more) = trial::wait_for_set_up(world, is_all_tested) {
                 return Some(more);
             }
-            !description.trial.has_final_calls && self.check_all_was_tested(world).is_err()
+            !is_all_tested
         };
         let awaits_step = reprise::System::awaits_recovery(self, world);
         let for_step = if awaits_step { steps::REPEAT_WITHIN } else { Span::ZERO };

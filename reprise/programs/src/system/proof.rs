@@ -31,7 +31,7 @@ impl Programs {
         let is_by_chance = trial::is_running()
             && matches!(witness, Witness::Client(_))
             && !self.pending.borrow().requests.has_restarted(node);
-        if writer.has_had_input && !is_by_chance {
+        if writer.follows_reply && !is_by_chance {
             self.proofs.note(witness, now);
         }
     }

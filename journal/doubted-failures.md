@@ -1,0 +1,24 @@
+# A failure that a departure could explain is unsupported
+
+Six known false alarms came from places where the simulator differs from a real machine. Two earlier mechanisms already handled such places, for files left out and for patched tables, each with its own words.
+Both now use one record, `Departure`, which a run lists in its outcome. Where a difference could simply be removed, we removed it.
+
+| False alarm | Options | Chosen |
+|---|---|---|
+| A program checks code that makes a system call, or that was preempted. | See below. | Watch for reads of patches. |
+| Under an emulator, a table reads as a system call. | The patch cannot be removed, or a real call could be made. | The same |
+| A long machine of tail calls is a hang after 8.6 billion turns. | The rule searched the loop's data for a way out, which fails if the address is computed. | The rule is gone. Such a loop ends, or is `unsupported` after 34 billion turns. |
+| A child of `vfork` shares only 4 KiB with a parent that has threads. | Doubting every store of the child would doubt each `posix_spawn`, which sets `errno`. Copying its stores back needs a third copy of the memory. | The parent lends all its memory, and its other threads wait. Only a child that waits is a departure. |
+| TIME_WAIT outlasts a reset, and three rare calls on sockets differ. | | The first is emulated, and the others are `unsupported`. |
+| Faults strike before a hidden `setup_complete`. | See below. | The trial run waits for it. |
+
+## Reads of patches
+
+| Option | Result |
+|---|---|
+| Pages that can run but not be read | They need protection keys, so a verdict would depend on the processor. |
+| A run with no patches, whose calls seccomp traps | Nothing would count turns, so a race would vanish and a spin would never end. An emulator has no seccomp. |
+| Two kinds of patch, and compare the runs | A self-test fails alike with both. |
+| **Run from the watched copies that `access_stall` uses** | Chosen. They log each address and change nothing else. The run that notes which patches run does the watching, so no run is added. |
+
+That run's verdict is not used, so a flaw in the watching cannot hide a bug. A read counts only if the next run still needs that patch.
