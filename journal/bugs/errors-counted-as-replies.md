@@ -14,4 +14,6 @@
 
 **Cost.** Not measured.
 
-**Test.** `a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history`, `errors_do_not_show_that_drivers_are_served_again`, and `known_issue_errors_in_an_unknown_protocol_pass_without_a_history`.
+**Test.** `a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history`, `errors_do_not_show_that_drivers_are_served_again`, and `errors_in_an_unknown_protocol_do_not_pass_without_a_history`.
+
+**Later.** [Proof of success](../proof-of-success.md) tells how what was left here was ended.

@@ -12,4 +12,4 @@
 
 **Cost.** Hunts that passed may now exit with 2. An entry of `may_not_reach` covers all families that begin with it.
 
-**Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `a_family_goes_by_every_word_that_is_neither_a_number_nor_random`.
+**Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `a_family_goes_by_every_word_that_recurs_and_is_no_number`.

@@ -14,4 +14,6 @@ No rule on a history can close this. One program keeps nine tables, each with co
 
 **Cost.** Up to 32 users with eight keys each are judged apart too. `may_not_reach` exempts them.
 
-**Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `known_issue_nine_tables_of_few_keys_are_one_family`.
+**Test.** `a_hunt_must_read_back_each_kind_of_key_that_it_writes`, `each_of_many_small_tables_must_be_read_back`.
+
+**Later.** [Proof of success](../proof-of-success.md) tells how what was left here was ended.

@@ -12,4 +12,6 @@
 
 **Left.** A hang in only some stops passes if a timer keeps running or a thread waits on a socket. So does one while a client stays connected.
 
-**Test.** `an_idle_pool_is_no_deadlock_but_one_that_sigterm_does_not_end_is_a_hang`, `a_hunt_in_which_a_program_never_stops_when_asked_is_incomplete`. For what is left, `known_issue_a_hang_in_only_some_stops_passes_if_a_timer_runs`.
+**Test.** `an_idle_pool_is_no_deadlock_but_one_that_sigterm_does_not_end_is_a_hang`, `a_hunt_in_which_a_program_never_stops_when_asked_fails`. For what is left, `a_hang_in_only_some_stops_is_a_finding_although_a_timer_runs`.
+
+**Later.** [Proof of success](../proof-of-success.md) tells how what was left here was ended.

@@ -10,4 +10,6 @@
 
 **Left.** A tool that polls for ever, and gets replies, looks just like one that rightly waits.
 
-**Test.** `a_step_that_only_hangs_or_fails_with_no_fault_to_blame_is_no_pass`. For what is left, `known_issue_a_tool_that_polls_for_ever_passes_if_it_gets_replies`.
+**Test.** `a_step_that_only_hangs_or_fails_with_no_fault_to_blame_is_no_pass`. For what is left, `a_tool_that_polls_for_ever_is_no_pass_although_it_gets_replies`.
+
+**Later.** [Proof of success](../proof-of-success.md) tells how what was left here was ended.

@@ -12,4 +12,6 @@
 
 **Cost.** Each line of such a file is examined. That was not measured.
 
-**Test.** `a_death_that_is_logged_to_a_file_is_found_and_data_in_one_is_not`, `pythons_own_handler_hides_no_uncaught_exception`. For what is left, `known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself`.
+**Test.** `a_death_that_is_logged_to_a_file_is_found_and_data_in_one_is_not`, `pythons_own_handler_hides_no_uncaught_exception`. For what is left, `a_nodes_error_status_is_a_finding_whatever_it_logged_unless_it_is_listed`.
+
+**Later.** [Proof of success](../proof-of-success.md) tells how what was left here was ended.

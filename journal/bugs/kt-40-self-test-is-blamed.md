@@ -12,4 +12,6 @@
 
 **Left.** Such a program still cannot be hunted. It is blamed if the code that it checks has made a system call or asked the processor, or if the check comes after a preemption or a long computation.
 
-**Test.** `a_program_that_checks_code_which_it_runs_is_not_blamed`, and `known_issue_a_program_that_checks_the_code_of_its_system_calls_is_blamed`.
+**Test.** `a_program_that_checks_code_which_it_runs_is_not_blamed`, and `a_program_that_checks_the_code_of_its_system_calls_is_not_blamed_but_one_that_does_not_is`.
+
+**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.

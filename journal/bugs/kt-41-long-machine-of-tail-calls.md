@@ -12,4 +12,6 @@
 
 **Left.** It is still no proof: the last state's address may be computed, or lie in another file or over 4 KiB into a table.
 
-**Test.** `a_long_machine_of_tail_calls_that_has_a_last_state_is_no_hang`. For what is left, `known_issue_a_long_machine_of_tail_calls_is_a_hang_if_its_last_state_is_computed`.
+**Test.** `a_long_machine_of_tail_calls_that_has_a_last_state_is_no_hang`. For what is left, `a_long_machine_of_tail_calls_is_no_hang_although_its_last_state_is_computed`.
+
+**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.

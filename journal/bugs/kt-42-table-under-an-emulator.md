@@ -10,4 +10,6 @@
 
 **Left.** A program that reads that very byte, as a checksum of the table does, is still blamed. With it restored, a run that went another way could make a real call.
 
-**Test.** `under_an_emulator_a_program_is_not_blamed_for_a_tables_bytes_beside_a_system_call`, and `known_issue_under_an_emulator_a_table_that_reads_as_a_system_call_gets_its_program_blamed`.
+**Test.** `under_an_emulator_a_program_is_not_blamed_for_a_tables_bytes_beside_a_system_call`, and `under_an_emulator_nor_is_it_blamed_for_the_bytes_that_read_as_a_system_call`.
+
+**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.

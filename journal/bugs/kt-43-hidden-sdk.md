@@ -12,4 +12,6 @@
 
 **Left.** A system that hides the name, and serves or is busy long before that call, still needs `setup_complete = true`.
 
-**Test.** `faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name`. For what is left, `known_issue_faults_strike_before_a_hidden_set_up_has_ended_if_the_system_serves_early`.
+**Test.** `faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name`. For what is left, `faults_wait_for_a_hidden_set_up_although_the_system_serves_early`.
+
+**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.

@@ -17,4 +17,6 @@ Each now does as Linux does. A removed directory gets a path that nothing else c
 
 ## Cost, and what is left
 A parent with several threads still shares only the top of its stack with a child of `vfork`. Its other threads run on, and two processes cannot have one address space here.
-Copying back static data alone would leave the allocator's state at odds with the heap. `known_issue_a_child_of_vfork_shares_all_memory_with_several_threads` shows it.
+Copying back static data alone would leave the allocator's state at odds with the heap. `a_child_of_vfork_shares_all_memory_with_several_threads` shows it.
+
+**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.
