@@ -3,6 +3,7 @@
 //! Any edit to the system shifts a run's schedule, just as other luck does. So a hardened plan goes
 //! on catching its bug, and can be kept as a regression test.
 
+use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{reroll, vary};
@@ -40,10 +41,19 @@ pub fn try_lucks(
     plan: &Plan,
     lucks: Range<u64>,
 ) -> Result<Vec<Option<Failure>>, TriageError> {
+    Ok(run_lucks(oracle, plan, lucks)?.into_iter().map(|run| run.failure).collect())
+}
+
+/// A plan's run under each of some numbered lucks.
+pub fn run_lucks(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    lucks: Range<u64>,
+) -> Result<Vec<Run>, TriageError> {
     let plans: Vec<_> = lucks.map(|number| with_luck(plan, number)).collect();
     let runs = run_all(oracle, &plans)?.runs.into_iter().zip(&plans);
     // A batch hides why a plan was refused, and running it alone tells.
-    runs.map(|(run, plan)| Ok(run.map_or_else(|| oracle.run(plan), Ok)?.failure)).collect()
+    runs.map(|(run, plan)| run.map_or_else(|| oracle.run(plan), Ok)).collect()
 }
 
 /// Derives the variation of a failing plan that most often shows the same bug under other

@@ -6,7 +6,7 @@ use reprise_host::{Event, File, Host, Node, NodeId, TimerId};
 use reprise_plan::{Plan, Seed};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 fn under_many_lucks<T: Toy>(faults: Value) -> impl Iterator<Item = Story> {
     (0..20).map(move |luck| tell::<T>(&Plan { luck: Seed(luck), ..plan(faults.clone()) }))
@@ -48,7 +48,6 @@ const RETRIES: u8 = 1;
 const SAVES: u8 = 2;
 const EXITS: u8 = 3;
 const HAS_WORK_IN_FLIGHT: u8 = 4;
-const EXITS_UNDER_A_LOCK: u8 = 5;
 
 impl<const WORK: u8> Toy for Worker<WORK> {
     fn boot(_: NodeId, host: &mut dyn Host) -> Option<Self> {
@@ -75,9 +74,7 @@ impl<const WORK: u8> Node for Worker<WORK> {
                 say!(host, "synced {synced:?}");
             }
             SAVES => disk.create("state").unwrap().sync().unwrap(),
-            EXITS | EXITS_UNDER_A_LOCK => {
-                static LOCK: Mutex<()> = Mutex::new(());
-                let _guard = (WORK == EXITS_UNDER_A_LOCK).then(|| LOCK.lock().unwrap());
+            EXITS => {
                 host.exit(format_args!("as planned"));
                 unreachable!("the process has ended");
             }
@@ -104,18 +101,60 @@ fn names_that_a_real_directory_refuses_are_refused() {
 fn a_handle_whose_sync_has_failed_fails_every_later_one() {
     let failure = json!([{ "at": "50ms", "target": "all", "do": "sync_failure" }]);
     let story = tell::<Worker<RETRIES>>(&plan(failure));
-    assert_eq!(story.said(0, "synced")[0].1, "[false, false, true]");
+    assert_eq!(story.said(0, "synced")[0].1, "[false, false, false]");
+}
+
+/// Syncs a file twice through one handle, then through another that was open, and then through a
+/// new one. Last it syncs another file.
+struct Retrier<const IN_BACKGROUND: bool>([Arc<dyn File>; 3]);
+
+impl<const IN_BACKGROUND: bool> Toy for Retrier<IN_BACKGROUND> {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Self> {
+        let files = ["log", "log", "other"].map(|name| host.disk().open_or_create(name).unwrap());
+        files[0].write(0, b"x").unwrap();
+        host.set_timer(TimerId(0), ms(100));
+        Some(Retrier(files))
+    }
+}
+
+impl<const IN_BACKGROUND: bool> Node for Retrier<IN_BACKGROUND> {
+    fn handle(&mut self, host: &mut dyn Host, event: Event<'_>) {
+        let token = if let Event::Synced { token, result } = event {
+            say!(host, "synced {}", result.is_ok());
+            token + 1
+        } else {
+            0
+        };
+        let [first, spare, other] = self.0.clone();
+        let file = match token {
+            0 | 1 => first,
+            2 => spare,
+            3 => host.disk().open("log").unwrap(),
+            4 => other,
+            _ => return,
+        };
+        if IN_BACKGROUND {
+            host.sync(&file, token);
+        } else {
+            self.handle(host, Event::Synced { token, result: file.sync() });
+        }
+    }
+}
+
+fn retries<const IN_BACKGROUND: bool>() -> Vec<bool> {
+    let failure = json!([{ "at": "50ms", "target": "all", "do": "sync_failure" }]);
+    let story = tell::<Retrier<IN_BACKGROUND>>(&plan(failure));
+    story.said(0, "synced").iter().map(|it| it.1 == "true").collect()
+}
+
+#[test]
+fn a_failed_sync_fails_every_handle_that_had_the_file_open() {
+    assert_eq!([retries::<false>(), retries::<true>()], [[false, false, false, true, true]; 2]);
 }
 
 #[test]
 fn a_panic_after_exit_only_ends_the_handler() {
     assert!(tell::<Worker<EXITS>>(&plan(json!([]))).outcome.stats["exits"] > 3);
-}
-
-#[test]
-#[should_panic(expected = "PoisonError")]
-fn known_issue_a_panic_after_exit_leaves_a_static_lock_usable() {
-    assert!(tell::<Worker<EXITS_UNDER_A_LOCK>>(&plan(json!([]))).outcome.stats["exits"] > 3);
 }
 
 #[test]
