@@ -22,3 +22,9 @@ Both now use one record, `Departure`, which a run lists in its outcome. Where a 
 | **Run from the watched copies that `access_stall` uses** | Chosen. They log each address and change nothing else. The run that notes which patches run does the watching, so no run is added. |
 
 That run's verdict is not used, so a flaw in the watching cannot hide a bug. A read counts only if the next run still needs that patch.
+
+## A late `setup_complete`
+
+Only a run without faults can show that the call would have come. Making one of `ready_within` before each first finding would cost four times a whole run: by our earlier figures about 16 s of CPU for etcd,
+and 80 s for ZooKeeper. We did not build that. The trial run now waits for any system until it has had 20,000 events, where it waited only for one that had yet to serve.
+A program that is busier than that, and whose files nowhere hold the SDK's name, must still say `setup_complete = true`.

@@ -14,4 +14,4 @@
 
 **Test.** `faults_wait_for_a_late_set_up_although_the_program_hides_the_sdks_name`. For what is left, `faults_wait_for_a_hidden_set_up_although_the_system_serves_early`.
 
-**Later.** [Doubted failures](../doubted-failures.md) tells how what was left here was ended.
+**Later.** [Doubted failures](../doubted-failures.md) tells how this was narrowed to busy systems.

@@ -231,13 +231,25 @@ fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
     assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
 }
 
-#[test]
-fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
-    let serve = "(while :; do echo history: 1 read k; echo history: 1 ok nil; sleep 1; done) &";
-    let late = r#"sleep 50; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
+/// A node that serves with this pause between its calls, and hides a `setup_complete` that comes late.
+fn serving_before_its_set_up(pause: &str) -> Workdir {
+    let late = r#"sleep 100; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
     let workdir = system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$");
+    let serve =
+        format!("(while :; do echo history: 1 read k; echo history: 1 ok nil; {pause}; done) &");
     let file = workdir.read("reprise.toml");
     workdir
         .write("reprise.toml", &file.replace("if [ ! -e a ]", &format!("{serve} if [ ! -e a ]")));
-    run(&workdir, 0, HUNT);
+    workdir
+}
+
+#[test]
+fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
+    run(&serving_before_its_set_up("sleep 1"), 0, HUNT);
+}
+
+#[test]
+#[should_panic(expected = "SIGABRT")]
+fn known_issue_faults_strike_before_a_hidden_set_up_has_ended_if_the_system_is_busy() {
+    run(&serving_before_its_set_up("sleep 0.001"), 0, "hunt --seeds 0..1 --jobs 1 --no-shrink");
 }
