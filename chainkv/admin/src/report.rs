@@ -85,6 +85,12 @@ pub fn findings(answered: &[&Status], members: usize, unheard: &[String]) -> Vec
         if status.is("damage_found") {
             lines.push(format!("Node {node} found its data DAMAGED, and has yet to be rebuilt."));
         }
+        if status.is("unseen_loss") {
+            lines.push(format!(
+                "Node {node} has SET ASIDE WRITES that may have been confirmed, and that no recovery dropped.\n\
+                 Read its `superseded.*` files, and then delete `superseded.unseen` from its directory."
+            ));
+        }
         if status.field("slow") == "stopping" {
             lines.push(format!("Node {node} is handing over before a planned stop."));
         } else if let Some(percent) = (100 * copied).checked_div(total) {
@@ -148,8 +154,7 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             Wait::BlankDisks => (
                 format!(
                     "The disks of node {nodes} are BLANK or just restored, and may have held later writes.\n\
-                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied.\n\
-                     So does one that was moved or copied here, or that another has replaced."
+                     One that was new, damaged or emptied stays blank until it has been in a chain, whatever it has copied."
                 ),
                 "If those nodes have other machines, bring back the ones that served last, or STOP them for good.\n\
                  Run `chainkv recover` if they are lost. A new cluster needs that too.",
@@ -157,7 +162,7 @@ fn waits(answered: &[&Status], is_serving: bool) -> Vec<String> {
             Wait::ReplacedProcess => (
                 format!(
                     "All five nodes are needed, and node {nodes} was REPLACED: it is not the machine that served last.\n\
-                     Or else it has lost the data of another history, in which it served."
+                     Or else it has lost its seat file, was moved without `chainkv move`, or has served in another history."
                 ),
                 "Bring back the machines that served last, which may hold the only copy of some writes.\n\
                  If they are lost for good, run `chainkv recover`.",

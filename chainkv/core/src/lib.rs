@@ -27,14 +27,16 @@ mod download;
 pub mod engine;
 mod entry;
 mod gateway;
+mod history;
 mod io;
 mod lineage;
 mod links;
 mod message;
 mod processes;
 mod protocol;
+mod quorum;
 mod replica;
-mod roster;
+mod seat;
 mod settings;
 mod storage;
 mod streams;
@@ -47,6 +49,7 @@ pub use command::{Command, Condition, Reply};
 pub use config::{Config, Secrets};
 pub use constants::NODES;
 pub use entry::{Entry, RequestId};
+pub use history::{History, Mark};
 pub use io::Timer;
 pub use lineage::{Ancestor, Lineage, LineageId};
 pub use message::{
@@ -54,8 +57,9 @@ pub use message::{
 };
 pub use processes::Processes;
 pub use protocol::{Role, Wait};
+pub use quorum::{NoQuorum, Quorum, find_quorum, next_era};
 pub use replica::Replica;
-pub use roster::{Joined, Roster};
+pub use seat::{Origin, Roll, Seat};
 pub use settings::{SettingError, SettingInfo, Settings};
 pub use storage::{
     BackupError, Batch, Contents, DISK_VERSION, Lane, Provenance, Recovered, SegmentFormat,

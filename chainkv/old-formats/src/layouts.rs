@@ -48,7 +48,8 @@ struct Chain(Epoch, Vec<Member>);
 
 impl From<Chain> for core::Chain {
     fn from(Chain(epoch, members): Chain) -> Self {
-        Self { epoch: epoch.into(), members: members.into_iter().map(Into::into).collect() }
+        let members = members.into_iter().map(Into::into).collect();
+        Self { epoch: epoch.into(), members, by_voters: false }
     }
 }
 
@@ -112,7 +113,7 @@ impl From<Batch<'_>> for core::Batch<Vec<core::Entry>> {
     fn from(Batch { number, promised, lineage, blank, after, entries }: Batch<'_>) -> Self {
         let (promised, lineage, after) = (promised.into(), lineage.into(), after.into());
         let entries = entries.into_iter().map(Into::into).collect();
-        Self { number, promised, lineage, blank, after, entries, roster: None }
+        Self { number, promised, lineage, blank, after, entries }
     }
 }
 
@@ -142,7 +143,7 @@ impl<Lane: Into<core::Lane>> From<Summary<Lane>> for core::Summary {
             lanes: lanes.into_iter().map(Into::into).collect(),
         };
         let sessions = sessions.map(|it| it.map(session));
-        Self { applied: applied.into(), chain: chain.map(Into::into), sessions }
+        Self::without_history(applied.into(), chain.map(Into::into), sessions)
     }
 }
 

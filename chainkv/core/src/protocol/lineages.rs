@@ -7,8 +7,9 @@ use super::health::Verdict;
 use crate::chain::{MAJORITY, all_nodes};
 use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
-use crate::storage::Store;
-use crate::{CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status};
+use crate::{
+    Ancestor, CheckEvent, Epoch, Lineage, LineageId, NODES, Position, Processes, Slowness, Status,
+};
 use alloc::format;
 use reprise_host::{Instant, NodeId, Span, emit, sometimes};
 
@@ -25,14 +26,6 @@ pub(super) struct Lineages {
     heard: [Option<(Status, Instant)>; NODES],
     /// The tick after which this node last changed its lineage, and how often it did.
     changes: (u64, u32),
-    /// The lineage in which a process on this machine last became a voter.
-    pub(super) served: Option<LineageId>,
-}
-
-impl Lineages {
-    pub(super) fn new(store: &Store) -> Lineages {
-        Lineages { served: store.config.served_lineage, ..Lineages::default() }
-    }
 }
 
 /// How good a lineage's claim on a blank disk is. The fields are in order of importance.
@@ -51,24 +44,6 @@ struct Claim {
 impl Protocol {
     pub(crate) fn lineage(&self) -> &Lineage {
         self.store.log.lineage()
-    }
-
-    /// The lineages that recoveries have ended, once this process has been in a chain that follows them.
-    pub(crate) fn ended_lineages(&self) -> Option<impl Iterator<Item = LineageId> + Clone> {
-        self.voted_in.map(|_| self.lineage().ancestry())
-    }
-
-    pub(crate) fn served_lineage(&self) -> Option<LineageId> {
-        self.lineages.served
-    }
-
-    /// Whether this machine has served in a history that its present lineage does not go on from. A
-    /// recovery ends more than its ancestors: a backup knows nothing of the lineages that came after it.
-    pub(super) fn lacks_recovery(&self) -> bool {
-        let (own, served) = (self.lineage().id, self.lineages.served);
-        let has_strayed = own != LineageId::default()
-            && served.is_some_and(|id| id != own && self.lineage().ancestry().all(|it| it != id));
-        self.voted_in.is_none() && (has_strayed || self.store.config.ended_lineages.contains(&own))
     }
 
     /// The peers that have been heard from lately, of any lineage.
@@ -101,12 +76,22 @@ impl Protocol {
         let now = io.host.now();
         self.lineages.heard[from.index()] = Some((status, now));
         if status.lineage.id != self.lineage().id {
+            self.recognise_ancestor(&status.lineage);
             self.consider_following(io, &status.lineage, now)?;
         }
         if status.lineage.id == self.lineage().id {
             self.on_status(io, from, status);
         }
         Ok(())
+    }
+
+    /// A peer can follow only a lineage that names its own as an ancestor, however many recoveries ago.
+    fn recognise_ancestor(&mut self, other: &Lineage) {
+        if !self.lineage().descends_from(other)
+            && let Some(kept) = self.store.applied_history().end_of(other.epoch)
+        {
+            self.store.log.set_lineage(self.lineage().naming(Ancestor { id: other.id, kept }));
+        }
     }
 
     fn consider_following(
@@ -140,8 +125,7 @@ impl Protocol {
             }
             // Its copy may be all that is left, and any number of disks may have been rolled back.
             let has_prevailed = theirs.has_majority && !self.lineage().descends_from(other);
-            let is_needed = has_prevailed || theirs.is_recovering;
-            !self.has_data() || (is_needed && !self.may_be_leaving(other))
+            !self.has_data() || has_prevailed
         } else if self.is_superseded_by(other, now) {
             true
         } else if self.is_rolled_back_from(other, now) {
@@ -186,16 +170,6 @@ impl Protocol {
         other.is_child_of(own)
             && log.last() == other.fork
             && (log.promised() == other.epoch || was_sealed_again())
-    }
-
-    /// Whether this blank node may be a member of a chain that is taking over from `other`, and has
-    /// yet to serve. It must not yield to those that have not heard of that chain's START.
-    fn may_be_leaving(&self, other: &Lineage) -> bool {
-        let (log, own) = (&self.store.log, self.lineage());
-        let last = log.last();
-        let previous = last.index.checked_sub(1).and_then(|index| log.position(index));
-        let ends_with_start = previous.is_some_and(|previous| previous.epoch != last.epoch);
-        own.descends_from(other) && (last == own.fork || ends_with_start)
     }
 
     /// Whether `other` descends from this node's lineage, and three disks hold its first START and
@@ -287,8 +261,7 @@ impl Protocol {
         }
         if self.membership.is_none() {
             // Later epochs of the old lineage mean nothing in the new one.
-            self.processes = Processes::knowing(self.processes.places.up_to(lineage.epoch));
-            self.store.log.note_places(self.processes.places);
+            self.processes = Processes::default();
         }
         self.catch_up.stop();
         self.enter_lineage(io, lineage);
@@ -302,6 +275,8 @@ impl Protocol {
     /// The process must end next, as superseded.
     pub(super) fn name_successor(&self, io: &mut Io<'_>, successor: Lineage) {
         sometimes!(io.host, "lineage.data_given_up");
+        // This comes first, since the mark counts even if the process dies while it is being written.
+        emit!(io.host, CheckEvent::Superseded);
         if let Err(error) = self.store.mark_successor(&*io.host.disk(), successor) {
             warning!(io.host, "the lineage to go on in could not be saved: {error}");
         }

@@ -11,7 +11,6 @@ mod catch_up;
 mod dear_reads;
 mod health;
 mod keep;
-mod last_copies;
 mod lease;
 mod lineages;
 mod mend;
@@ -33,7 +32,8 @@ use crate::engine::StorageError;
 use crate::io::{Io, info, warning};
 use crate::job::JobOutput;
 use crate::message::is_node;
-use crate::storage::{Incoming, Store};
+use crate::quorum::has_three_voters;
+use crate::storage::{Incoming, SeatFile, Store};
 use crate::{
     Entry, Epoch, Member, Message, Position, Processes, RequestId, Route, Settings, Status,
 };
@@ -56,8 +56,10 @@ pub(crate) struct Protocol {
     pub(crate) route: Option<Route>,
     settings: Settings,
     store: Store,
+    seat: SeatFile,
     /// The epoch of the last START that names this process and that it has synced.
     voted_in: Option<Epoch>,
+    voted_series: Epoch,
     processes: Processes,
     lineages: Lineages,
     keep: Option<Keep>,
@@ -73,8 +75,6 @@ pub(crate) struct Protocol {
     log_room: LogRoom,
     /// The snapshot for whose sake this process has emptied a used disk, in its present lineage.
     emptied_for: Option<Position>,
-    /// A START that this node has heard of, from an era in which its disk had made no promise.
-    missed_start: Option<Epoch>,
     sender: Sender,
     health: Health,
     ticks: u64,
@@ -87,6 +87,7 @@ impl Protocol {
         me: Member,
         settings: Settings,
         mut store: Store,
+        seat: SeatFile,
     ) -> Protocol {
         let log = &store.log;
         info!(
@@ -99,7 +100,6 @@ impl Protocol {
         );
         sometimes!(io.host, "recovery.done");
         io.outbox.lineage = log.lineage().id;
-        let processes = Processes::knowing(log.roster().places);
         Protocol {
             me,
             route: None,
@@ -108,11 +108,12 @@ impl Protocol {
             room: Room::default(),
             log_room: LogRoom::Enough,
             emptied_for: None,
-            missed_start: None,
-            lineages: Lineages::new(&store),
+            lineages: Lineages::default(),
             store,
+            seat,
             voted_in: None,
-            processes,
+            voted_series: Epoch::default(),
+            processes: Processes::default(),
             keep: None,
             membership: None,
             renewed_at: io.host.now(),
@@ -133,7 +134,13 @@ impl Protocol {
         message: Message,
     ) -> Result<(), StorageError> {
         match message {
-            Message::Heartbeat(status) => self.on_heartbeat(io, from, status)?,
+            Message::Heartbeat { status, seat, processes } => {
+                self.on_heartbeat(io, from, status)?;
+                if status.lineage.id == self.lineage().id {
+                    processes.iter().for_each(|processes| self.processes.merge(processes));
+                    self.hear_seat(from, status.boot, seat);
+                }
+            }
             Message::Submit { entry, time_left_ms, is_urgent } => {
                 self.on_submit(io, entry, Span::millis(time_left_ms.into()), is_urgent)
             }
@@ -148,33 +155,32 @@ impl Protocol {
                 self.on_renewed(io, from, epoch, round, wall)?
             }
             Message::Seal { epoch } => self.on_seal(io, from, epoch),
-            Message::Sealed { status, processes, unrenewed_ms } => {
-                self.on_sealed(io, from, status, &processes, Span::millis(unrenewed_ms.into()))
+            Message::Sealed { status, seat, processes, unrenewed_ms } => {
+                let unrenewed_for = Span::millis(unrenewed_ms.into());
+                self.on_sealed(io, from, status, seat, &processes, unrenewed_for)
             }
-            Message::Confirm { chain, quorum, log, processes, forks } => {
-                self.on_confirm(io, chain, &quorum, log, &processes, forks)
+            Message::Confirm { chain, quorum, log, processes, child } => {
+                self.on_confirm(io, chain, &quorum, log, &processes, child)
             }
             Message::Confirmed { epoch } => self.on_confirmed(io, from, epoch),
             Message::Fetch { last, matched, extra_bytes } => {
                 self.sender.on_fetch(io, &mut self.store, from, (last, matched), extra_bytes)
             }
-            Message::Fetched { after, entries, last_position, committed } => {
+            Message::Fetched { after, entries, last_position, committed, history } => {
                 self.health.gaps.answered(from);
-                let fetched = Fetched { after, entries, last_position, committed };
+                let fetched = Fetched { after, entries, last_position, committed, history };
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
                 let end = Entry::end_of(&fetched.entries, after);
                 if self.copy_limit().is_none_or(|limit| end <= limit)
-                    && self.may_take_entries(io, from, &fetched)?
+                    && self.may_merge(io, from, &fetched)?
                     && self.catch_up.on_fetched(io, &mut self.store, need, from, fetched)
                 {
                     self.copied_from(io, from);
                 }
             }
             Message::SnapshotOffer { snapshot } => {
-                if self.may_take_snapshot(io, from, snapshot)? {
-                    self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
-                }
+                self.catch_up.on_snapshot_offer(io, &mut self.store, from, snapshot)
             }
             Message::SnapshotFetch { reach, file, offset, length, verify } => {
                 let answer =
@@ -227,6 +233,7 @@ impl Protocol {
         self.tick_replication(io);
         self.tick_reads(io);
         self.store.free_space.tick(io.host);
+        self.store.unseen_loss.tick(io.host);
         self.sender.tick();
         self.store.tick_loans(io.host);
         // Their jobs would keep a snapshot from being installed.
@@ -236,6 +243,8 @@ impl Protocol {
             self.store.save_old_changes(io.host);
         }
         self.tick_room(io);
+        self.tick_keep(io);
+        self.seat.tick(io.host);
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
@@ -360,6 +369,7 @@ impl Protocol {
             JobOutput::SegmentCreated(Ok(file)) => store.log.segment_created(io.host, file),
             JobOutput::SegmentCreated(Err(error)) => self.on_log_error(io, error)?,
             JobOutput::FilesRemoved(removed) | JobOutput::RestoreForgotten(removed) => removed?,
+            JobOutput::SeatWritten(result) => self.seat.written(io.host, result)?,
             JobOutput::FreeSpace(bytes) => {
                 store.room_measured(io.host, bytes, self.sender.pinned())
             }
@@ -446,14 +456,16 @@ impl Protocol {
                     file => self.catch_up.snapshot.written(io, file?),
                 }
             }
-            JobOutput::Duplicated(Ok(last), engine) => {
-                store.duplicated(last, engine);
+            JobOutput::WritesSaved { saved: Ok(suffix), is_unexpected } => {
+                store.writes_saved(suffix, is_unexpected);
                 self.catch_up.wake();
             }
-            JobOutput::Duplicated(Err(error), _) => {
-                warning!(io.host, "the data could not be copied: {error}");
-                return Err(self.set_lost_writes_aside(io));
+            // Renaming the files needs no room.
+            JobOutput::WritesSaved { saved: Err(error), .. } => {
+                warning!(io.host, "the writes could not be saved: {error}");
+                return Err(self.set_data_aside(io));
             }
+            JobOutput::LossSeen(is_seen) => store.unseen_loss.looked(is_seen),
             JobOutput::SnapshotAdopted(engine) => {
                 store.adopted(io.host, engine?);
                 self.catch_up.snapshot.written(io, Incoming::default());
@@ -469,7 +481,9 @@ impl Protocol {
         self.advance_room(io);
         if self.membership.is_none() {
             let (need, checkpoint) = (self.need(), self.store.checkpoint());
-            self.catch_up.advance(io, &mut self.store, &self.health, need);
+            if let Err(unsettled) = self.catch_up.advance(io, &mut self.store, &self.health, need) {
+                self.keep_unsettled(io, unsettled, self.is_copy_needed())?;
+            }
             if self.store.checkpoint() != checkpoint {
                 self.learn_of_start(io, self.store.checkpoint().epoch);
             }
@@ -478,12 +492,12 @@ impl Protocol {
         self.advance_pending_reply(io);
         self.pass_on_syncs(io);
         self.apply(io)?;
-        self.store.log.settle(self.store.applied());
         self.admit(io);
         self.forward(io);
         self.look_up_reads(io);
         self.advance_dear_reads(io)?;
         self.store.flush(io.host);
+        self.seat.flush(io.host);
         if self.store.log.is_syncing() && !self.health.syncs.is_running() {
             self.health.syncs.start(io.host.now());
         }
@@ -514,9 +528,7 @@ impl Protocol {
             promised: log.promised(),
             last_position: log.last_position(),
             voted_in: self.voted_in,
-            place: self.store.config.place,
-            joined: log.roster().joined,
-            lacks_recovery: self.lacks_recovery(),
+            voted_series: self.voted_series,
             blank: log.is_blank(),
             restored: self.store.is_restored || self.kept(now) == Some(log.lineage().id),
             has_data: self.has_data(),
@@ -527,7 +539,10 @@ impl Protocol {
             missed_from: health.missed_from(now),
             healthy: health.is_healthy(now),
             proposing: self.reconfiguration.is_public(),
-            caught_up: self.membership.is_none() && is_supplied && !health.is_suspect(now),
+            caught_up: self.membership.is_none()
+                && is_supplied
+                && !health.is_suspect(now)
+                && !self.seat.lacks_room(),
             congested: self.store.is_congested(),
             damaged: self.store.damage.exists(),
             slow: health.slow(),
@@ -548,8 +563,13 @@ impl Protocol {
     }
 
     fn heartbeat(&mut self, io: &mut Io<'_>) {
-        let status = self.status(io.host.now());
-        io.send_to_peers(all_nodes(), &Message::Heartbeat(status));
+        let now = io.host.now();
+        let status = self.status(now);
+        let nodes = self.health.peers.reachable(now).chain([(self.me.node, &status)]);
+        let lacks_voters = !has_three_voters(nodes, &self.processes);
+        let seat = lacks_voters.then(|| self.seat.get().clone());
+        let processes = lacks_voters.then(|| self.processes.clone().into());
+        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat, processes });
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
@@ -579,6 +599,7 @@ impl Protocol {
         if self.route.is_none_or(|known| known.epoch < route.epoch) {
             self.route = Some(route);
             self.reconfiguration.end_force();
+            self.seat.change(|seat| seat.note_commit(route.epoch));
         }
     }
 
@@ -587,7 +608,6 @@ impl Protocol {
     fn learn_of_start(&mut self, io: &mut Io<'_>, epoch: Epoch) {
         if epoch > self.store.log.promised() {
             sometimes!(io.host, self.membership.is_some(), "chain.member_learns_it_was_replaced");
-            self.note_missed_start(epoch);
             self.promise(io, epoch);
         }
     }

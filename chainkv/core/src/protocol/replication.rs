@@ -151,10 +151,8 @@ impl Protocol {
             if self.store.is_congested() && member.has_started_by(last.index) {
                 return;
             }
-            // An entry after the START of a recovery tells absent nodes that the START committed.
-            let fork = self.store.log.lineage().fork;
-            let is_recovering = fork.index > 0 && member.start == fork.index + 1;
-            if is_recovering && member.upstream.is_none() && self.store.committed() < member.start {
+            // An entry after a START tells whoever sees the log that the START has committed.
+            if member.upstream.is_none() && !member.has_started_by(self.store.committed()) {
                 return;
             }
             let entry = if member.upstream.is_some() {
@@ -184,7 +182,6 @@ impl Protocol {
             sometimes!(io.host, "start.appended");
             // In the same batch as the START, so that no crash leaves a member's disk blank.
             self.store.log.clear_blank();
-            self.store.log.join(chain.epoch, self.store.config.place);
         }
         self.store.log.append(entry);
     }
@@ -204,7 +201,9 @@ impl Protocol {
         };
         sometimes!(io.host, self.voted_in.is_none(), "start.makes_voter");
         let is_new = self.voted_in.replace(member.chain.epoch) != Some(member.chain.epoch);
-        self.lineages.served = Some(self.store.log.lineage().id);
+        if is_new {
+            self.voted_series = self.store.history().series();
+        }
         // An operator may pick the disk of a member whose chain has fallen apart.
         if self.store.is_restored && (is_new || self.health.is_healthy(io.host.now())) {
             self.store.forget_restore(io.host);

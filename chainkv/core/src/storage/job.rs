@@ -1,8 +1,10 @@
 //! Work that is done off the event loop, and what it hands back.
 
 use crate::engine::{Engine, FailedRead, Merged, StorageError};
-use crate::storage::{Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed};
-use crate::{Message, Position, ReadId};
+use crate::storage::{
+    Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed, Suffix,
+};
+use crate::{Message, ReadId};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
 use alloc::vec::Vec;
@@ -10,7 +12,6 @@ use core::any::Any;
 use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
 /// The result of a background job or an IO task.
-#[expect(clippy::large_enum_variant, reason = "it is only ever held in a box of its own")]
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
@@ -22,6 +23,8 @@ pub(crate) enum JobOutput {
     RestoreForgotten(Result<(), DiskError>),
     /// That mark is durable.
     MarkedRestored(Result<(), DiskError>),
+    /// The seat is durable, as it was when the write began.
+    SeatWritten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
     /// A read that was made only to be timed has ended.
@@ -56,8 +59,13 @@ pub(crate) enum JobOutput {
     EmptyStateMade(Result<Incoming, StorageError>),
     /// It has taken the place of this node's state.
     SnapshotAdopted(Result<Box<dyn Engine>, StorageError>),
-    /// The data has a duplicate, whose log ends here.
-    Duplicated(Result<Position, DiskError>, Box<dyn Engine>),
+    /// The writes among these entries are in a file of their own.
+    WritesSaved {
+        saved: Result<Suffix, DiskError>,
+        is_unexpected: bool,
+    },
+    /// Whether an operator has removed the mark of an unexpected loss.
+    LossSeen(bool),
 }
 
 impl JobOutput {

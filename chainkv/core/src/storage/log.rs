@@ -1,13 +1,12 @@
 //! The replicated log and the node's promise, with what is known about their durability.
 
 use super::batch::{Batch, ReadBatch};
+use super::overwrite::Suffix;
 use super::segments::{self, Follows, LogFiles, LogRange, Place, Segment, Segments};
 use super::version;
 use crate::engine::StorageError;
 use crate::io::warning;
-use crate::processes::Named;
-use crate::roster::Joined;
-use crate::{Chain, Command, Entry, Epoch, Lineage, Position, Roster};
+use crate::{Chain, Command, Entry, Epoch, Lineage, Position};
 use alloc::collections::VecDeque;
 use alloc::format;
 use alloc::sync::Arc;
@@ -25,8 +24,6 @@ pub(crate) struct Log {
     durable: u64,
     /// Whether something other than new entries is waiting to be written.
     dirty: bool,
-    /// The number of the first batch with the present roster, if that has changed since the boot.
-    roster_batch: u64,
     /// The batch being synced, and the last index that it holds.
     syncing: Option<(Place, u64)>,
     /// Whether the snapshot that the log follows has yet to take its place on the disk. No batch
@@ -38,6 +35,8 @@ pub(crate) struct Log {
     pub(crate) unsound_to: u64,
     /// Whether the next batch must begin a file, because the last may be damaged.
     is_segment_closed: bool,
+    /// The entries that a peer's may replace. Only `overwrite.rs` sets this.
+    pub(super) released: Option<Suffix>,
 }
 
 /// What replaying the batches gives.
@@ -54,19 +53,9 @@ struct Contents {
     starts: Vec<Position>,
     /// The log's last entries: those that are not applied yet.
     unapplied: VecDeque<Entry>,
-    roster: Roster,
-    /// The last promise that skipped an era, and where the log ended then. A snapshot ends its use.
-    skip: Option<(Epoch, Position)>,
 }
 
 impl Contents {
-    fn note_skip(&mut self, promised: Epoch) {
-        let has_entries = !self.blank && self.last.index > 0;
-        if has_entries && promised.era() > self.promised.era() + 1 {
-            self.skip = Some((promised, self.last));
-        }
-    }
-
     fn position(&self, index: u64) -> Option<Position> {
         let start = self.starts.iter().rev().find(|start| start.index <= index);
         let epoch = start.unwrap_or(&self.base).epoch;
@@ -100,7 +89,6 @@ impl Contents {
 
     fn restart_after(&mut self, snapshot: Position) {
         (self.base, self.last) = (snapshot, snapshot);
-        self.skip = None;
         self.starts.clear();
         self.unapplied.clear();
     }
@@ -118,11 +106,9 @@ impl Contents {
         if batch.entries.iter().skip(saved).any(is_unknown) {
             return Err(version::unreadable("the log holds a command of a later format"));
         }
-        self.note_skip(batch.promised);
         (self.batch_number, self.promised, self.blank) =
             (batch.number, batch.promised, batch.blank);
         self.lineage = batch.lineage;
-        self.roster = batch.roster.unwrap_or(self.roster);
         let follows = if self.contains(batch.after) {
             self.truncate(batch.after);
             Follows::Log
@@ -158,12 +144,12 @@ impl Log {
             contents,
             durable,
             dirty: false,
-            roster_batch: 0,
             syncing: None,
             awaits_snapshot: false,
             unread: None,
             unsound_to: 0,
             is_segment_closed: false,
+            released: None,
         })
     }
 
@@ -251,19 +237,13 @@ impl Log {
         segments::remove_all(&*disk, &leftovers)?;
         if !log.contains(checkpoint) {
             sometimes!(instruments, "recovery.checkpoint_ahead_of_log");
+            // An earlier process was installing that snapshot.
+            log.released = Some(Suffix { after: 0, last: log.last() });
             log.restart_after(checkpoint);
             // That epoch has started, and the next one that this node proposes must be higher.
             log.contents.promised = log.contents.promised.max(checkpoint.epoch);
         }
         Ok(log)
-    }
-
-    pub(crate) fn roster(&self) -> &Roster {
-        &self.contents.roster
-    }
-
-    pub(crate) fn is_roster_durable(&self) -> bool {
-        self.roster_batch + u64::from(self.syncing.is_some()) <= self.contents.batch_number
     }
 
     pub(crate) fn promised(&self) -> Epoch {
@@ -365,19 +345,8 @@ impl Log {
 
     pub(crate) fn promise(&mut self, epoch: Epoch) {
         assert!(epoch > self.contents.promised, "a promise only rises");
-        self.contents.note_skip(epoch);
         self.contents.promised = epoch;
         self.dirty = true;
-    }
-
-    /// The last promise that skipped an era. The batches show that, so it is as durable as the promise.
-    pub(crate) fn skipped_to(&self) -> Option<Epoch> {
-        self.contents.skip.map(|(promised, _)| promised)
-    }
-
-    /// Whether the log still ends where it did then, so that a boot must find those batches.
-    pub(super) fn ends_at_skip(&self) -> bool {
-        self.contents.skip.is_some_and(|(_, last)| last == self.last())
     }
 
     pub(crate) fn set_lineage(&mut self, lineage: Lineage) {
@@ -390,36 +359,6 @@ impl Log {
         self.dirty = true;
     }
 
-    /// Records that the next entry is the START of a chain that has this directory.
-    pub(crate) fn join(&mut self, epoch: Epoch, place: u64) {
-        self.set_joined(self.roster().joined.after_start(epoch, place));
-    }
-
-    /// Costs a sync only if some node has changed its place.
-    pub(crate) fn note_places(&mut self, places: Named) {
-        if !self.roster().places.has_same_replacements(&places) {
-            self.set_roster(Roster { places, ..*self.roster() });
-        }
-    }
-
-    /// Ends a move, if the START that was logged in the new place is among the `committed` entries.
-    pub(crate) fn settle(&mut self, committed: Position) {
-        if let Joined::Arriving { epoch, place } = self.roster().joined
-            && committed.epoch >= epoch
-        {
-            self.set_joined(Joined::Settled { epoch, place });
-        }
-    }
-
-    fn set_joined(&mut self, joined: Joined) {
-        self.set_roster(Roster { joined, ..*self.roster() });
-    }
-
-    fn set_roster(&mut self, roster: Roster) {
-        (self.contents.roster, self.roster_batch) = (roster, self.contents.batch_number + 1);
-        self.dirty = true;
-    }
-
     pub(crate) fn clear_blank(&mut self) {
         self.contents.blank = false;
         self.dirty = true;
@@ -429,9 +368,15 @@ impl Log {
         self.contents.push(entry);
     }
 
+    /// Whether each write after this index is known to be safe elsewhere, or never to have committed.
+    pub(crate) fn may_drop_after(&self, after: u64) -> bool {
+        self.released.is_some_and(|released| released.contains(Suffix { after, last: self.last() }))
+    }
+
     /// Voids the entries after `last`. The disk keeps them until their replacements are durable.
     pub(crate) fn truncate(&mut self, last: Position) {
         assert!(self.syncing.is_none() && self.contains(last));
+        assert!(self.may_drop_after(last.index), "only settled writes are overwritten");
         let dropped = self.contents.last.index - last.index;
         assert!(dropped <= self.contents.unapplied.len() as u64, "applied entries are final");
         self.contents.truncate(last);
@@ -442,6 +387,7 @@ impl Log {
     /// Voids the whole log in favour of a snapshot.
     pub(super) fn restart_after(&mut self, snapshot: Position) {
         assert!(self.syncing.is_none());
+        assert!(self.may_drop_after(0), "only settled writes are overwritten");
         self.contents.restart_after(snapshot);
         self.segments.forget_batches();
         self.durable = snapshot.index;
@@ -472,9 +418,9 @@ impl Log {
 
         contents.batch_number += 1;
         let (number, promised, blank) = (contents.batch_number, contents.promised, contents.blank);
-        let (lineage, roster) = (contents.lineage, Some(contents.roster));
-        let batch = Batch { number, promised, lineage, blank, after, entries, roster };
-        let place = self.segments.write(host, batch, number == self.roster_batch, segment_bytes);
+        let lineage = contents.lineage;
+        let batch = Batch { number, promised, lineage, blank, after, entries };
+        let place = self.segments.write(host, batch, segment_bytes);
         self.syncing = Some((place, after.index + count as u64));
         self.dirty = false;
     }

@@ -4,7 +4,6 @@
 mod acceptor;
 mod patience;
 mod proposer;
-pub(super) mod quorum;
 mod selection;
 
 use super::Protocol;
@@ -13,13 +12,13 @@ use super::health::{EvictionReason, Verdict, are_linked};
 use super::timeouts::{BACKOFF, FORCE_STANDS, PROPOSAL_TIMEOUT, SETTLING};
 use crate::chain::MAJORITY;
 use crate::io::{Io, Timer, warning};
-use crate::{BootId, CheckEvent, NODES, Position, Slowness, Status};
+use crate::quorum::{AllBlank, NoQuorum, Quorum, can_be_forced, find_quorum};
+use crate::{BootId, CheckEvent, NODES, Position, Seat, Slowness, Status};
 use acceptor::PendingReply;
 use alloc::vec::Vec;
-use core::iter;
 use proposer::{Phase, Proposal};
-use quorum::{can_be_forced, is_quorum};
 use reprise_host::{Instant, NodeId, Span, buggify, emit, sometimes};
+use smallvec::SmallVec;
 
 /// This node's part in a chain change, its own or another's.
 #[derive(Default)]
@@ -36,6 +35,8 @@ pub(super) struct Reconfiguration {
     has_confirmed_fork: bool,
     /// The tick at which it last told a proposer that its copy had moved on.
     copy_reported_at: Option<u64>,
+    /// The seat that each peer last sent with a heartbeat.
+    heard_seats: [Option<Seat>; NODES],
 }
 
 impl Reconfiguration {
@@ -57,6 +58,14 @@ impl Reconfiguration {
         match self.pending_reply {
             Some(PendingReply::Join { .. }) => self.has_confirmed_fork,
             _ => self.proposal.as_ref().is_some_and(|it| it.forks),
+        }
+    }
+
+    /// The end of the log that such a chain change has picked.
+    pub(super) fn picked_log(&self) -> Option<Position> {
+        match self.pending_reply {
+            Some(PendingReply::Join { log, .. }) => Some(log),
+            _ => self.proposal.as_ref().and_then(Proposal::best_log),
         }
     }
 
@@ -142,10 +151,8 @@ pub(crate) enum ForceError {
     Serving,
     #[error("these nodes hold data of different lineages; name only those of the one to keep")]
     Lineages,
-    #[error("all of these disks are blank, and an absent node may hold the data")]
-    BlankAndAbsent,
-    #[error("all of these disks are blank, and what they have copied may be a part of the data")]
-    BlankWithCopy,
+    #[error(transparent)]
+    AllBlank(#[from] AllBlank),
 }
 
 impl Protocol {
@@ -161,7 +168,9 @@ impl Protocol {
         } else if self.knows_sound_chain(now) {
             return Err(ForceError::Serving);
         }
-        if self.of_other_lineages(now).any(|(_, peer)| boots.contains(&peer.boot)) {
+        let is_rival =
+            |peer: &Status| peer.lineage.id != self.lineage().id && (!peer.blank || peer.has_data);
+        if self.heard_of_any_lineage(now).any(|(_, it)| boots.contains(&it.boot) && is_rival(it)) {
             return Err(ForceError::Lineages);
         }
         // This only spares the operator a wait. The sealed reports decide.
@@ -331,9 +340,27 @@ impl Protocol {
 
     /// Sealing without a quorum would stop a chain that might otherwise recover.
     pub(super) fn sees_quorum(&self, now: Instant) -> bool {
-        let mine = self.status(now);
-        let nodes = self.health.peers.reachable(now).chain(iter::once((self.me.node, &mine)));
-        is_quorum(nodes, &self.processes)
+        self.quorum_in_sight(now).is_ok()
+    }
+
+    /// What a proposal would find, by the heartbeats. Those may be stale, so only sealed reports decide.
+    pub(super) fn quorum_in_sight(&self, now: Instant) -> Result<Quorum, NoQuorum> {
+        let own = self.status(now);
+        let nodes = self.health.peers.reachable(now).chain([(self.me.node, &own)]);
+        let nodes: SmallVec<[_; NODES]> = nodes.collect();
+        find_quorum(&nodes, &self.processes, |node| self.heard_seat(node))
+    }
+
+    pub(super) fn heard_seat(&self, node: NodeId) -> Option<&Seat> {
+        let heard = self.reconfiguration.heard_seats[node.index()].as_ref();
+        if node == self.me.node { Some(self.seat.get()) } else { heard }
+    }
+
+    /// A node may have two processes, and its seat must be of the one whose status counts.
+    pub(super) fn hear_seat(&mut self, from: NodeId, boot: BootId, seat: Option<Seat>) {
+        if self.health.peers.latest(from).is_some_and(|(status, _)| status.boot == boot) {
+            self.reconfiguration.heard_seats[from.index()] = seat;
+        }
     }
 
     /// A node that is far behind leaves proposing to others, or all would wait while it copied.
