@@ -5,6 +5,7 @@ use crate::{compile_source, run};
 use serde_json::{Value, json};
 use std::process::Command;
 
+const MAY_EXIT: &str = "may_exit_with = [1]\n";
 const PYTHON: &str = "/usr/bin/python3";
 
 /// Prints its first argument, and then exits with its second, if it has one. With `SYNC` set, it
@@ -65,7 +66,7 @@ fn a_client_that_exits_with_an_error_is_a_finding_unless_it_may() {
 
 #[test]
 fn a_node_may_exit_on_purpose_or_log_a_stack_but_may_not_leave_an_exception_uncaught() {
-    let node = |arguments: &[&str]| machine("node", "./say", arguments);
+    let node = |arguments: &[&str]| machine("node", "./say", arguments) + MAY_EXIT;
     violation(&node(&["the lease is lost", "1"]), 0);
     violation(&node(&[JAVA.split_once("\" ").unwrap().1, "1"]), 0);
     let symptom = |arguments: &[&str]| violation(&node(arguments), 1)["symptom"].clone();
@@ -116,7 +117,7 @@ fn check_python(arguments: &[&str], first_way: usize) {
         "read_only = {{ {0:?} = {0:?}, \"/exits.py\" = \"exits.py\", \"/site-packages/framework.py\" = \"framework.py\" }}\n\
          settings.way = {{ default = 0, range = [0, 15], percent = 0 }}\n{1}env.PYTHONPATH = \"/\"",
         library.trim(),
-        machine("node", PYTHON, arguments)
+        machine("node", PYTHON, arguments) + MAY_EXIT
     );
     let (workdir, source) = (system(&machines, ""), include_str!("exits.py"));
     workdir.write("exits.py", source);
@@ -152,7 +153,8 @@ fn pythons_own_handler_hides_no_uncaught_exception() {
         let script = format!(
             "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n{script}"
         );
-        violation(&machine("node", PYTHON, &["-S", "-c", &script]), status)["symptom"].clone()
+        violation(&(machine("node", PYTHON, &["-S", "-c", &script]) + MAY_EXIT), status)["symptom"]
+            .clone()
     };
     let hook = |body| format!("import traceback\nsys.excepthook = lambda *it: {body}\n[][0]");
     let to_file = "traceback.print_exception(*it, file=open('errors', 'a', 1))";
@@ -209,12 +211,50 @@ fn a_stored_value_may_quote_a_panic_or_an_exception() {
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_an_uncaught_exception_passes_if_its_handler_exits_by_itself() {
+fn a_nodes_error_status_is_a_finding_whatever_it_logged_unless_it_is_listed() {
     let script = "import os, sys, time\nos.path.exists('said') and time.sleep(999)\nos.mkdir('said')\n\
                   sys.excepthook = lambda *it: os._exit(os.write(2, b'oh dear'))\n[][0]";
-    let workdir = system(&machine("node", PYTHON, &["-S", "-c", script]), "");
-    assert!(!crate::passes(&workdir), "the hunt passed");
+    let node = machine("node", PYTHON, &["-S", "-c", script]);
+    let found = violation(&node, 1);
+    assert_eq!(found["property"], "node_exit");
+    assert!(text(&found["summary"]).contains("`may_exit_with = [7]`"), "{found}");
+    violation(&format!("{node}may_exit_with = [1]"), 1);
+    violation(&format!("{node}may_exit_with = [1, 7]"), 0);
+}
+
+#[test]
+fn an_uncaught_exception_has_its_symptom_whatever_a_pipeline_puts_before_it() {
+    let python = "Exception in thread Thread-1:\nTraceback (most recent call last):\n  \
+                  File \"a.py\", line 2, in run\nKeyError: 1";
+    let go = "fatal error: concurrent map writes\n\ngoroutine 1 [running]:";
+    let (caught, stored) = (python.split_once('\n').unwrap().1, format!("put job:7 {JAVA}"));
+    for (words, status) in [(python, 1), (go, 1), (JAVA, 1), (NODE, 1), (caught, 0), (&stored, 0)] {
+        let symptom = |filter| {
+            let script = format!(r#"echo "$0" 2>&1 | {filter}; sleep 999"#);
+            violation(&machine("node", "sh", &["-c", &script, words]), status)["symptom"].clone()
+        };
+        let plain = symptom("cat >>server.log");
+        for filter in ["sed 's/^/server: /' >>server.log", "sed 's/^/[7] /' | sed 's/^/one /'"] {
+            assert_eq!(symptom(filter), plain, "{filter}");
+        }
+    }
+}
+
+#[test]
+fn a_pipelines_prefix_hides_no_logged_exception() {
+    let script = r#"echo "$0" 2>&1 | sed 's/^/server: /' >>server.log; sleep 999"#;
+    let node = machine("node", "sh", &["-c", script, JAVA.split_once("\" ").unwrap().1]);
+    let strict = format!("expected_exceptions = []\n{node}");
+    violation(&strict.replace("server: ", ""), 1);
+    violation(&strict, 1);
+}
+
+#[test]
+fn a_logged_value_is_not_blamed_although_it_came_through_a_pipe() {
+    let script = r#"it=$(echo "$0"); echo "put job:7 $it" >>server.log; sleep 999"#;
+    let node = |script: &str| machine("node", "sh", &["-c", script, JAVA.lines().next().unwrap()]);
+    assert!(crate::passes(&system(&node(&script.replace(r#"$(echo "$0")"#, "$0")), "")));
+    assert!(crate::passes(&system(&node(script), "")), "the value was blamed");
 }
 
 #[test]

@@ -47,6 +47,7 @@ static void assert_true(void) {
 // It asks for a byte again and again. Its name says how it shows a reply, and whether it gives up.
 static void ask(void) {
     struct sockaddr_in server = {AF_INET, htons(5000), {inet_addr(strstr(name, "second") ? "10.0.0.2" : "10.0.0.1")}};
+    if (strstr(name, "lives_once") && is_restart) abort();
     if (strstr(name, "asserts_at_start")) assert_true();
     if (strstr(name, "asserts_once_tried")) sleep(1);
     for (int failures = 0, replies = 0; failures < 30 || !strstr(name, "quits"); usleep(150000)) {

@@ -319,9 +319,12 @@ fn an_endless_loop_is_named_by_its_own_function_and_not_by_the_one_that_takes_th
 
 #[test]
 fn a_loop_of_tail_calls_or_of_long_jumps_has_one_name_wherever_it_is_stopped() {
-    for name in ["call_election", "announce", "loop_by_jumps"] {
-        let replay = run(&system(&machine("node", &[name]), NO_FAULTS), 1, "replay 1");
-        assert_eq!(replay["violation"]["symptom"], format!("in {name}"));
+    let replay = run(&system(&machine("node", &["call_election"]), NO_FAULTS), 1, "replay 1");
+    assert_eq!(replay["violation"]["symptom"], "in call_election");
+    // Where a jump leads through a pointer, nothing proves that the loop is endless.
+    for name in ["announce", "loop_by_jumps"] {
+        let error = refusal(&machine("node", &[name]));
+        assert!(error.contains(&format!("still computing, in {name}")), "{error}");
     }
 }
 
@@ -342,6 +345,12 @@ fn a_run_that_fills_the_simulators_own_heap_blames_no_program() {
     let [found] = list(&hunt["findings"]) else { panic!("{hunt:#}") };
     assert_eq!(found["kind"], "unsupported");
     assert_eq!(found["symptom"], "more than the simulator's own heap holds");
+}
+
+#[test]
+#[should_panic(expected = "the simulator's own heap")]
+fn known_issue_a_run_may_write_more_than_the_simulators_own_heap_holds() {
+    hunt(&system(&machine("node", &["large_file"]), NO_FAULTS), 0);
 }
 
 #[test]
@@ -437,31 +446,45 @@ fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history()
     assert_eq!(replying("HTTP/1.1 200 OK", "HTTP/1.1 503 No leader", 1), "no replies");
     assert_eq!(replying("+OK", "-LOADING still", 1), "no replies");
     replying("HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", 0);
-    replying("-NOAUTH log in", "-NOAUTH log in", 0);
+    replying("-NOAUTH log in", "-NOAUTH log in", 2);
 }
 
 #[test]
-#[should_panic(expected = "errors count as replies")]
-fn known_issue_errors_in_an_unknown_protocol_pass_without_a_history() {
+fn errors_in_an_unknown_protocol_do_not_pass_without_a_history() {
     let workdir = asking("server_errs_after_restart", "ask_asserts_once_served");
     let mut plan = run(&workdir, 0, "plan 0");
     plan["faults"] =
         json!([{ "at": "2s", "lasts": "10ms", "target": { "nodes": [0] }, "do": "crash" }]);
     workdir.write("plan.json", &plan.to_string());
-    let replay = run(&workdir, 0, "replay plan.json");
-    assert_eq!(replay["violation"]["property"], "liveness", "errors count as replies");
+    let replay = run(&workdir, 1, "replay plan.json");
+    assert_eq!(replay["violation"]["property"], "liveness");
 }
 
 #[test]
-#[should_panic(expected = "the table was left patched")]
-fn known_issue_under_an_emulator_a_table_that_reads_as_a_system_call_gets_its_program_blamed() {
+fn a_client_that_cannot_be_started_again_proves_nothing_and_is_not_blamed() {
+    let workdir = asking("server", "ask_asserts_once_served_lives_once");
+    let error = hunt(&workdir, 2)["error"].to_string();
+    assert!(error.contains("`ready_check = [...]`"), "{error}");
+}
+
+/// How a run ends under an emulator, if its program makes this check of a table that reads as a system call.
+fn emulated_check_of_a_table(is_wrong: &str) -> Value {
     let workdir = system(&machine("node", &["correct"]), NO_FAULTS);
-    compile_source(
-        &workdir,
-        crate::rewriting::TABLE_AFTER_A_CALL,
-        &["-O2", "-w", "-o", "verdicts"],
-    );
-    assert_ne!(emulate(&workdir)["violation"]["kind"], "crash", "the table was left patched");
+    let source =
+        crate::rewriting::TABLE_AFTER_A_CALL.replace("holder[3 + count] != 0x89", is_wrong);
+    compile_source(&workdir, &source, &["-O2", "-w", "-o", "verdicts"]);
+    emulate(&workdir)["violation"]["kind"].take()
+}
+
+#[test]
+fn under_an_emulator_a_program_is_not_blamed_for_a_tables_bytes_beside_a_system_call() {
+    assert_eq!(emulated_check_of_a_table("holder[3 + count] != 0x89"), "unsupported");
+    assert_eq!(emulated_check_of_a_table("holder[3 + count] != 0"), "crash");
+}
+
+#[test]
+fn under_an_emulator_nor_is_it_blamed_for_the_bytes_that_read_as_a_system_call() {
+    assert_eq!(emulated_check_of_a_table("holder[6 + count] != 0x0f"), "unsupported");
 }
 
 #[test]

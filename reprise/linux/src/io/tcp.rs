@@ -5,7 +5,7 @@ use super::replies::Reply;
 use super::sockets::Socket;
 use super::{Kind, ObjectId};
 use crate::errno::*;
-use crate::kernel::{Answer, Kernel, Running, Stop, fail};
+use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
 use reprise_host::{Keepalive, Party, SocketError, SocketId, Span, address_of};
 use std::cmp::Reverse;
@@ -27,8 +27,6 @@ pub(super) struct Connection {
     /// Whether its port is a listener's, or one that `bind` gave it.
     holds_port: bool,
     reply: Reply,
-    /// The tag of the command that last read from it.
-    reader: Option<u32>,
 }
 
 impl Connection {
@@ -41,9 +39,16 @@ impl Connection {
             is_accepted: !is_connecting,
             holds_port,
             reply: Reply::default(),
-            reader: None,
         }
     }
+}
+
+/// A port that a connection holds after its end.
+pub(super) struct TimeWait {
+    socket: Socket,
+    ends_at: u64,
+    /// The connection, unless a listener took it. The simulator keeps track of those.
+    outgoing: Option<SocketId>,
 }
 
 /// As `TCP_INFO` numbers them.
@@ -72,12 +77,31 @@ impl Kernel {
     pub(super) fn port_holders(&self) -> impl Iterator<Item = &Socket> {
         let objects = self.io.objects.iter().map(|(_, object)| object);
         let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.holds_port));
-        let waiting = self.io.time_waits.values().filter(|(_, end)| self.clock.monotonic < *end);
-        open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|(socket, _)| socket))
+        let waiting =
+            self.io.time_waits.values().filter(|wait| self.clock.monotonic < wait.ends_at);
+        open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|wait| &wait.socket))
     }
 }
 
 impl Running<'_> {
+    /// Linux connects a socket to itself, and refuses a second connection between two addresses.
+    fn is_route_taken(&self, from: SocketAddr, to: SocketAddr) -> bool {
+        let objects = self.io.objects.iter().filter(|(_, it)| matches!(it.kind, Kind::Tcp(_)));
+        let mut sockets = objects.filter_map(|(_, object)| object.socket.as_deref());
+        from == to
+            || sockets.any(|it| it.local_ip() == Some(from) && it.peer == Some(Address::Ip(to)))
+    }
+
+    /// A reset ends TIME_WAIT, and it may come long after the close.
+    pub fn end_time_waits_of_reset_connections(&mut self) {
+        let machine = crate::kernel::machine(self.host);
+        let accepted = machine.ports_in_time_wait();
+        self.kernel.io.time_waits.retain(|port, wait| match wait.outgoing {
+            Some(connection) => machine.socket_state(connection).error.is_none(),
+            None => accepted.iter().any(|(held, _)| held == port),
+        });
+    }
+
     #[inline]
     fn connection(&mut self, id: ObjectId) -> &mut Connection {
         match self.io.kind(id) {
@@ -171,6 +195,9 @@ impl Running<'_> {
         if is_first_try {
             let Route { source, to, node } = self.route(id, to)?;
             let own_port = self.socket_at(id).local_ip().map(|it| it.port()).filter(|&it| it != 0);
+            if own_port.is_some_and(|port| self.is_route_taken((source, port).into(), to)) {
+                return unsupported("the two addresses of another connection, or its own twice");
+            }
             let is_for_none = node == self.node
                 && self.io.listeners.contains_key(&to.port())
                 && self.listeners_at(&[to]).is_empty();
@@ -269,13 +296,9 @@ impl Running<'_> {
         let result = machine.receive(socket, bytes, peeks);
         bytes.truncate(result.unwrap_or(0));
         if !bytes.is_empty() {
-            let now = self.clock.monotonic;
-            self.connection(id).reader = self.own_spawn().map(|it| it.tag);
-            let is_answer =
-                !peeks && self.reply(id).is_some_and(|(it, last)| it.read(bytes, now, last));
-            let parties = self.parties(id);
-            let had_answer = self.io.old_answers.remove(&parties);
-            self.report_input_of(id, is_answer || had_answer);
+            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+            let reply = self.connection(id).reply.read(if peeks { &[] } else { bytes });
+            self.report_input(from, reply);
         }
         match result {
             Ok(_) => Ok(()),
@@ -290,43 +313,9 @@ impl Running<'_> {
         }
     }
 
-    /// A connection's present reply, and the machine's latest error.
-    fn reply(&mut self, id: ObjectId) -> Option<(&mut Reply, &mut Vec<u8>)> {
-        let io = &mut self.kernel.io;
-        let Kind::Tcp(connection) = &mut io.objects[id].kind else { return None };
-        Some((&mut connection.reply, &mut io.last_error))
-    }
-
-    /// The command that reads a connection, and the machine at its other end.
-    fn parties(&mut self, id: ObjectId) -> (Option<u32>, Option<std::net::IpAddr>) {
-        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        (self.connection(id).reader, from.map(|it| it.ip()))
-    }
-
-    fn report_input_of(&mut self, id: ObjectId, is_answer: bool) {
-        let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
-        let reader = self.connection(id).reader;
-        self.report_input(from, reader, is_answer);
-    }
-
-    /// Called when an object is written to or closed.
-    pub(super) fn end_reply(&mut self, id: ObjectId) {
-        let now = self.clock.monotonic;
-        match self.reply(id).map(|(it, last)| (it.is_old(now), it.end(last))) {
-            Some((false, true)) => self.report_input_of(id, true),
-            Some((true, true)) => {
-                let parties = self.parties(id);
-                self.io.old_answers.insert(parties);
-            }
-            _ => {}
-        }
-    }
-
     pub(super) fn write_connection(&mut self, id: ObjectId, bytes: &[u8]) -> Result<usize> {
         let socket = self.connection(id).socket;
-        self.end_reply(id);
-        let now = self.clock.monotonic;
-        self.connection(id).reply.ask(bytes, now);
+        self.connection(id).reply = Reply::default();
         match self.machine().send(socket, bytes) {
             Ok(count) => Ok(count),
             Err(SocketError::WouldBlock) => Err(EAGAIN),
@@ -366,7 +355,7 @@ impl Running<'_> {
                 .options
                 .extend([libc::SO_REUSEADDR, libc::SO_REUSEPORT].map(|it| ((SOL_SOCKET, it), 1)));
             let end = self.clock.monotonic + left.as_micros() * 1_000;
-            self.io.time_waits.insert(port, (socket, end));
+            self.io.time_waits.insert(port, TimeWait { socket, ends_at: end, outgoing: None });
         }
     }
 
@@ -378,6 +367,7 @@ impl Running<'_> {
             return;
         };
         let (state, end) = (self.machine().socket_state(socket), self.clock.monotonic + TIME_WAIT);
+        let outgoing = (!is_accepted).then_some(socket);
         let socket = self.socket_at(id).clone();
         // A client that lets `bind` choose would soon use up the few automatic ports.
         let is_named = is_accepted || socket.bound.is_some_and(|it| it.port() != 0);
@@ -385,7 +375,7 @@ impl Running<'_> {
             && !(state.input_ended || state.error.is_some() || state.unread > 0)
             && let Some(local) = socket.local_ip().filter(|_| !socket.resets_on_close())
         {
-            self.io.time_waits.insert(local.port(), (socket, end));
+            self.io.time_waits.insert(local.port(), TimeWait { socket, ends_at: end, outgoing });
         }
     }
 
@@ -394,21 +384,19 @@ impl Running<'_> {
         self.machine().close_socket(connection.socket);
     }
 
-    #[inline]
-    /// Whether the other end still keeps open a connection that a program has accepted.
-    pub fn has_clients(&mut self) -> bool {
-        let objects = &self.io.objects;
-        let is_in_backlog = |id| {
-            objects
-                .iter()
-                .any(|(_, it)| matches!(&it.kind, Kind::Listener(all) if all.contains(&id)))
-        };
-        let mut accepted =
-            objects.find_all(|it| matches!(it.kind, Kind::Tcp(it) if it.is_accepted));
-        accepted.retain(|&id| !is_in_backlog(id));
-        accepted.into_iter().any(|id| self.connection_events(id) & EPOLLRDHUP == 0)
+    /// Ends every connection that a listener has taken, as if its client had gone away.
+    pub fn close_clients(&mut self) {
+        let is_open =
+            |kind: &Kind| matches!(kind, Kind::Tcp(it) if it.is_accepted && !it.input_shut);
+        for id in self.io.objects.find_all(|object| is_open(&object.kind)) {
+            let socket = self.connection(id).socket;
+            self.machine().reset_socket(socket);
+            self.connection(id).input_shut = true;
+            self.notify(id);
+        }
     }
 
+    #[inline]
     pub(super) fn connection_events(&mut self, id: ObjectId) -> i32 {
         let Connection { socket, has_reported_error, input_shut, .. } = *self.connection(id);
         let state = self.machine().socket_state(socket);

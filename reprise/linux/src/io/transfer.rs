@@ -2,6 +2,7 @@
 
 use super::addresses::Address;
 use super::control_messages::Ancillary;
+use super::replies::Reply;
 use super::{Kind, ObjectId};
 use crate::errno::{
     EAGAIN, EBADF, EINVAL, EISDIR, ENOTCONN, EOPNOTSUPP, EPIPE, ESPIPE, Errno, Result,
@@ -232,8 +233,7 @@ impl Running<'_> {
             Kind::Udp(inbox) => {
                 let from = inbox.next_sender();
                 self.read_datagram(id, most, peeks, bytes)?;
-                let reader = self.own_spawn().map(|it| it.tag);
-                self.report_input(from, reader, !super::replies::is_error(bytes));
+                self.report_input(from, Reply::default().read(bytes));
             }
             Kind::Tcp(_) if most == 0 => {}
             // Unlike `read`, `recvmsg` always has a flag, and takes objects even with no room for bytes.
@@ -251,21 +251,30 @@ impl Running<'_> {
     }
 
     /// Tells the checks that something has come from an address, if that is another machine's.
-    pub(super) fn report_input(
-        &mut self,
-        from: Option<SocketAddr>,
-        reader: Option<u32>,
-        is_answer: bool,
-    ) {
+    pub(super) fn report_input(&mut self, from: Option<SocketAddr>, reply: Reply) {
         const INTERVAL: u64 = 100_000_000;
-        if let Some(tag) = from.and(reader) {
-            self.host.emit(&crate::Report::CommandReceived { tag, is_answer });
+        let Some(from) = from else { return };
+        let command = self.own_spawn();
+        let is_remote = self.machine_at(from.ip()) != Some(self.node);
+        if is_remote || command.is_some() {
+            let session = self.process().session;
+            self.io.latest_replies.insert(session, reply);
         }
-        if self.clock.monotonic >= self.io.next_report_of_input[usize::from(is_answer)]
-            && from.is_some_and(|from| self.machine_at(from.ip()) != Some(self.node))
-        {
-            self.io.next_report_of_input[usize::from(is_answer)] = self.clock.monotonic + INTERVAL;
-            self.host.emit(&crate::Report::Received { is_answer });
+        if let Some(crate::Spawn { tag, .. }) = command {
+            self.host.emit(&crate::Report::CommandReceived { tag });
+        }
+        if is_remote && self.clock.monotonic >= self.io.next_report_of_input {
+            self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
+            self.host.emit(&crate::Report::Received);
+        }
+    }
+
+    /// Who is printing a line.
+    pub fn writer(&self) -> crate::Writer {
+        let reply = self.io.latest_replies.get(&self.process().session);
+        crate::Writer {
+            command: self.own_spawn().map(|spawn| spawn.tag),
+            follows_reply: reply.is_some_and(|reply| !reply.is_error()),
         }
     }
 
@@ -292,6 +301,11 @@ impl Running<'_> {
             let written = self.write_file(id, transfer, bytes)?;
             self.note_write_to_file(id, &bytes[..(written.end - written.start) as usize]);
             return self.sync_if_asked(id, transfer, written);
+        }
+        if let Some(to) = transfer.to.as_ref().and_then(super::addresses::Address::ip)
+            && matches!(self.io.kind(id), Kind::Udp(_))
+        {
+            self.refuse_other_family(id, to)?;
         }
         let done = self.call().progress.min(bytes.len());
         match self.write_object(id, &bytes[done..], transfer) {

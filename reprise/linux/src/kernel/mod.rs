@@ -8,6 +8,7 @@ mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
+mod code_reads;
 mod cpuid;
 mod deadlock;
 mod debugger;
@@ -78,6 +79,8 @@ pub(crate) struct Kernel {
     pub root: EntryId,
     first_user: User,
     patches: Patches,
+    /// How many more accesses are to be searched for reads of those.
+    accesses_to_watch: u64,
     pub node: NodeId,
     pub hostname: String,
     pub processes: Slab<GuestProcess>,
@@ -100,6 +103,8 @@ pub(crate) struct Kernel {
     is_halted: bool,
     /// The signal by which a fault has asked it to stop, if one has.
     stop_signal: Option<i32>,
+    /// False if it ignored that signal, and so has not begun to stop.
+    has_taken_stop_signal: bool,
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<processes::Refusal>,
     missed_hint: Option<address_hints::MissedHint>,
@@ -128,9 +133,9 @@ pub(crate) struct GuestProcess {
     /// That of all the threads that it has had.
     cpu_time: u64,
     group: u32,
-    session: u32,
-    /// For a child of `vfork`, what it has of its parent's memory.
-    loan: Option<vfork::Loan>,
+    pub session: u32,
+    /// The child of `vfork` that has its memory.
+    borrower: Option<ProcessId>,
     pub memory: AddressSpace,
     pub descriptors: Slab<Descriptor>,
     pub directory: String,
@@ -302,6 +307,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
+            accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             root: command.root,
@@ -322,6 +328,7 @@ impl Kernel {
             threads_started: 0,
             is_halted: false,
             stop_signal: None,
+            has_taken_stop_signal: false,
             refused: None,
             missed_hint: None,
             digest: 0,

@@ -1,13 +1,11 @@
 //! Whether a node that has been asked to stop has a reason not to have stopped yet.
 
-use super::{Kernel, MAIN, Running, Wait};
+use super::{Kernel, Running, Wait};
 use crate::Report;
 
 impl Kernel {
-    /// A program that ignores the signal has not begun to stop.
-    fn is_stopping(&self) -> bool {
-        let asked = self.stop_signal.zip(self.processes.get(MAIN));
-        !self.is_halted && asked.is_some_and(|(signal, main)| !main.signals.ignores(signal))
+    pub fn is_stopping(&self) -> bool {
+        !self.is_halted && self.has_taken_stop_signal
     }
 
     /// Whether only the node's own code could end this wait.
@@ -29,9 +27,5 @@ impl Running<'_> {
             let stacks = self.threads.iter().map(|(id, _)| self.detailed_stack(id)).collect();
             self.halt(&Report::StuckStopping { stacks });
         }
-    }
-
-    pub fn is_slow_to_stop(&mut self) -> bool {
-        self.is_stopping() && !self.has_clients()
     }
 }

@@ -2,17 +2,18 @@
 
 pub mod assertions;
 pub mod computations;
+pub mod departures;
 pub mod disk_model;
 mod exceptions;
 mod excuses;
 pub mod exits;
 pub mod flushing;
 pub mod keys;
-pub mod left_out;
 pub mod liveness;
 mod logged;
 mod logs;
 mod panics;
+pub mod recovery;
 mod sanitizers;
 pub mod service;
 pub mod steps;

@@ -10,13 +10,13 @@ use super::installed::Installed;
 use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, announced_language, completes_setup};
-use crate::checks::liveness;
+use crate::checks::{keys, liveness};
 use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::system::Programs;
 use reprise::{Inspector, NodeId, Profile, Span};
-use reprise_plan::{Outcome, Seed, Violation};
+use reprise_plan::{Outcome, Plan, Seed, Violation};
 use serde::{Deserialize, Serialize};
 use std::sync::{Arc, Mutex, OnceLock};
 use xxhash_rust::xxh3::xxh3_128;
@@ -71,6 +71,10 @@ pub fn note<T>(note: impl FnOnce(&mut Trial) -> T) -> Option<T> {
     SEEN.lock().expect("only one thread runs the simulation").as_mut().map(note)
 }
 
+pub fn is_running() -> bool {
+    note(|_| ()).is_some()
+}
+
 /// Notes what a line from an SDK declares, if this is a trial.
 pub fn note_sdk_line(machine: NodeId, process: Option<u32>, line: &str) {
     note(|trial| {
@@ -98,13 +102,14 @@ pub fn note_sdk_line(machine: NodeId, process: Option<u32>, line: &str) {
 
 /// How much longer to go on, if this is a trial. It must not miss the end of a set-up that outlasts
 /// its plan.
-pub fn wait_for_set_up(world: &dyn Inspector) -> Option<Span> {
+pub fn wait_for_set_up(world: &dyn Inspector, is_all_tested: bool) -> Option<Span> {
     let (description, since_boot) = (&loaded().description, world.since_boot());
-    // A program may hide the SDK's name, so one that has yet to serve may still be setting up.
-    let is_waiting =
-        |it: &Trial| it.first_success.is_none() && world.event_number() < WAITING_EVENTS_MAX;
+    // A program may hide the SDK's name, so any system gets the time while that is cheap. But that
+    // time must not let the trial test what other runs cannot.
+    let is_cheap = world.event_number() < WAITING_EVENTS_MAX;
+    let may_hide_it = |trial: &Trial| is_cheap && (is_all_tested || trial.first_success.is_none());
     let may_yet_call =
-        note(|it| (it.uses_sdk || has_sought_sdk() || is_waiting(it)) && !it.completed_setup)?;
+        note(|it| (it.uses_sdk || has_sought_sdk() || may_hide_it(it)) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
     (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
         .then(|| left.min(since_boot))
@@ -162,14 +167,35 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
         }
         plan.clone()
     });
-    reprise::run_supervised::<Programs>(plans.collect(), move |mut outcomes| {
+    let mut plans = Vec::from_iter(plans);
+    let luck = reprise::expand::<Programs>(&profile, Seed(1)).luck;
+    plans.extend(plans.clone().into_iter().map(|plan| Plan { luck, ..plan }));
+    reprise::run_supervised::<Programs>(plans, move |outcomes| {
         let judge = |outcome| if is_rehearsal { Ok(()) } else { check(outcome) };
-        let verdict =
-            (&mut outcomes).try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
-        crate::exit_status(verdict.map(|()| print_seen()))
+        let mut first_runs = outcomes.take(schedules as usize);
+        let verdict = first_runs.try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
+        crate::exit_status(verdict.map(|()| {
+            learn_families(|| outcomes.for_each(drop));
+            print_seen()
+        }))
     })
     .map(drop)
     .map_err(PackError::invalid)
+}
+
+/// Tells the names in keys from random IDs, by further runs of which nothing else is kept.
+fn learn_families(run_with_other_luck: impl FnOnce()) {
+    let mut first = note(|trial| trial.clone()).expect("this is a trial");
+    let mut other_keys = first.keys.clone();
+    if keys::may_differ(&first.keys) {
+        note(|trial| trial.keys.clear());
+        run_with_other_luck();
+        let written = note(|trial| std::mem::take(&mut trial.keys));
+        // A run that fails has no keys to show, and then every word must count as a name.
+        other_keys = written.filter(|keys| !keys.is_empty()).unwrap_or(other_keys);
+    }
+    keys::note_families(&mut first, &other_keys);
+    note(|trial| *trial = first);
 }
 
 fn check(outcome: Outcome) -> Result<(), PackError> {
