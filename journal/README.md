@@ -133,6 +133,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 
 ## Other teams' systems
 
+- [Input that is not acted on](input-that-is-not-acted-on.md), [proof of success](proof-of-success.md) and [doubted failures](doubted-failures.md)
 - [What a second system taught](second-system.md)
 - [A first system, from the documents alone](a-newcomers-first-system.md)
 - [Simulations as tests, and other people's log lines](tests-and-logging.md)
@@ -162,6 +163,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 
 ## The store's design
 
+- [One change of format for a whole round](format-5.md)
+- [One rule for a restart of all five: the roll](the-roll.md)
+- [Only a prefix is overwritten](only-a-prefix-is-overwritten.md)
 - [The store's shape](store-shape.md): what was changed from the starting protocol
 - [Dropping is safe, and was wrong three times](store-bugs-and-back-pressure.md)
 - [Skew is confirmed between every two members](pairwise-skew.md)
