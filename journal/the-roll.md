@@ -62,7 +62,6 @@ After each step it offers every set of five machines in every lineage. It has no
 | Histories | Sets without the newest chain, refused | Accepted, though a machine had seen that lineage | Accepted, and undecidable | Plain power cuts that waited | Time |
 |--:|--:|--:|--:|--:|--:|
 | 2,000, in CI | 1.8 million | 0 | 15 | 0 of 8,342 | 2 s |
-SLOW
 
 It tells wrong rules apart. This is the first history in which each failed:
 
