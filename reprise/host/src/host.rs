@@ -34,7 +34,7 @@ pub enum CutOff {
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 ///
-/// Only the seat is optional, so no other method can be added without its simulation.
+    fn now(&mut self) -> Instant;
 pub trait Host: Instruments {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;
@@ -126,9 +126,7 @@ pub trait Host: Instruments {
     /// The machine's *seat*: a few bytes that are kept apart from the data directory, and outlast its
     /// loss or rollback. They are empty on a machine that has written none, such as a spare, and if they
     /// are found to be damaged or copied. Read them at boot, before any [`JobHost::write_seat`].
-    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError> {
-        Ok(Vec::new())
-    }
+    fn read_seat(&mut self) -> Result<Vec<u8>, DiskError>;
 
     /// Syncs `file` in the background and answers with [`Event::Synced`](crate::Event::Synced).
     /// Only changes made before this call are sure to be covered.
@@ -172,9 +170,7 @@ pub trait JobHost: Instruments {
 
     /// Replaces the [seat](Host::read_seat), durably and all at once. After a crash or an error it has
     /// either its old bytes or these. Only one job may write it at a time.
-    fn write_seat(&mut self, _bytes: &[u8]) -> Result<(), DiskError> {
-        Err(DiskError::Io("this host has no seat".into()))
-    }
+    fn write_seat(&mut self, bytes: &[u8]) -> Result<(), DiskError>;
 }
 
 /// How much a log line matters.
