@@ -1,6 +1,6 @@
 //! A batch: results of seeds, shrinks and rechecks that are written in one transaction.
 
-use crate::{Recheck, Tally};
+use crate::{Goal, Recheck, Tally};
 use rangemap::RangeSet;
 use reprise_driver::runner::{Run, RunHash};
 use reprise_driver::triage::{FailureType, ShrunkFailure, Signature};
@@ -44,6 +44,18 @@ pub struct Example {
     /// What a replay of the seed must give, if that is known.
     #[serde(default)]
     pub hash: Option<RunHash>,
+}
+
+impl Example {
+    /// Becomes a later example if that is to be shown instead, and says whether it did. If a goal's
+    /// runs are fixed, the lowest seed is shown, since the order of results depends on the number of jobs.
+    pub(crate) fn give_way_to(&mut self, later: &Example, goal: &Goal) -> bool {
+        let gives_way = goal.is_repeatable() && later.seed < self.seed;
+        if gives_way {
+            self.clone_from(later);
+        }
+        gives_way
+    }
 }
 
 /// What came of shrinking a failing seed.

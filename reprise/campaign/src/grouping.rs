@@ -96,7 +96,12 @@ impl Grouping {
         self.changed |= !(failures.is_empty() && analyses.is_empty() && rechecks.is_empty());
         let mut notices = Vec::new();
         for (failure_type, example) in examples {
-            if self.symptoms.get(&failure_type).is_none_or(|symptom| symptom.failures.is_empty()) {
+            let symptom = self.symptoms.get_mut(&failure_type);
+            if let Some(symptom) = symptom.filter(|it| !it.failures.is_empty()) {
+                if symptom.example.give_way_to(&example, &self.goal) {
+                    self.plans.remove(&example.seed);
+                }
+            } else {
                 notices.push(Notice::Failing(Box::new(example.clone())));
                 self.plans.remove(&example.seed);
                 self.symptoms.insert(failure_type, Symptom { example, failures: BTreeMap::new() });

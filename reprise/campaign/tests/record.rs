@@ -1,6 +1,6 @@
 //! The database's own guarantees, whoever writes to it.
 
-use reprise_campaign::{Batch, CampaignId, Error, Goal, State};
+use reprise_campaign::{Batch, CampaignId, Error, Example, Finding, Goal, Grouping, State};
 use reprise_driver::runner::Run;
 use reprise_plan::{Catalog, Seed, Span, TraceHash, Violation};
 use std::time::Duration;
@@ -66,4 +66,24 @@ fn a_mass_leaves_one_range_and_a_small_row_for_each_failure() {
     drop(state);
     let bytes = directory.path().join("results.sqlite").metadata().unwrap().len();
     assert!(bytes / 50_000 < 50, "{bytes}");
+}
+
+#[test]
+fn the_example_of_a_range_is_its_lowest_seed_in_whatever_order_failures_come() {
+    let directory = tempfile::tempdir().unwrap();
+    let state = State::open(directory.path()).unwrap();
+    let campaign = state.campaign(begin(&state)).unwrap();
+    let mut grouping = Grouping::new(campaign.build_id, &campaign.goal, Vec::new());
+    for seed in [5, 1, 3] {
+        state.record(campaign.id, &batch([seed])).unwrap();
+        grouping.add(batch([seed]));
+    }
+    let findings = grouping.findings(|seed| Ok::<_, Error>(Finding::missing_plan(seed))).unwrap();
+    assert_eq!(findings[0].0.example_seed, Seed(1));
+
+    // A resumed hunt goes on from this.
+    let database = rusqlite::Connection::open(directory.path().join("results.sqlite")).unwrap();
+    let saved: String =
+        database.query_one("SELECT example FROM classes", [], |row| row.get(0)).unwrap();
+    assert_eq!(serde_json::from_str::<Example>(&saved).unwrap().seed, Seed(1));
 }

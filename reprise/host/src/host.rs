@@ -34,7 +34,7 @@ pub enum CutOff {
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 ///
-    fn now(&mut self) -> Instant;
+/// No method has a default, so none can be added without its simulation.
 pub trait Host: Instruments {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;

@@ -53,6 +53,11 @@ pub(super) struct PoolState {
 impl PoolState {
     pub fn add(&mut self, results: Batch) {
         self.search.add(&results);
+        for (failure_type, later) in &results.examples {
+            if let Some(example) = self.batch.examples.get_mut(failure_type) {
+                example.give_way_to(later, &self.search.goal);
+            }
+        }
         self.batch.append(results);
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// Hands out each of a goal's seeds that has no result yet, in order, until a limit is reached.
 #[derive(Debug)]
 pub(super) struct Search {
-    goal: Goal,
+    pub goal: Goal,
     /// What is left, the lowest seeds last.
     unchecked: Vec<Range<u64>>,
     /// The reference seeds that are being checked.

@@ -58,9 +58,17 @@ impl State {
         for (failure_type, example) in &batch.examples {
             let insert = "INSERT INTO classes VALUES (NULL, ?, ?, ?) ON CONFLICT DO NOTHING";
             self.change(insert, (campaign, Json(failure_type), Json(example)))?;
-            let query = "SELECT id FROM classes WHERE campaign = ? AND class = ?";
-            let number =
-                self.database.query_one(query, (campaign, Json(failure_type)), |row| row.get(0))?;
+            let query = "SELECT id, example FROM classes WHERE campaign = ? AND class = ?";
+            let (number, mut saved): (i64, Example) =
+                self.database.query_one(query, (campaign, Json(failure_type)), |row| {
+                    Ok((row.get(0)?, json(row, 1)?))
+                })?;
+            // The goal is read only if it may matter.
+            if example.seed < saved.seed
+                && saved.give_way_to(example, &self.campaign(campaign)?.goal)
+            {
+                self.change("UPDATE classes SET example = ? WHERE id = ?", (Json(saved), number))?;
+            }
             numbers.insert(failure_type, number);
         }
         for (seed, Signature { failure_type, features }) in &batch.failures {

@@ -47,6 +47,16 @@ fn the_results_of_a_hunt_are_those_of_replaying_each_seed() {
 }
 
 #[test]
+fn an_example_that_is_not_shrunk_is_the_lowest_seed_with_any_number_of_jobs() {
+    let workdir = Workdir::new();
+    let buggy = workdir.plant("buggy", &["0..10000/1/fresh_reads/stale/Stale."]);
+    for jobs in [1, 2, 4, 8] {
+        let hunt = format!("hunt {buggy} --seeds 0..8 --no-shrink -j{jobs} --state state-{jobs}");
+        assert_eq!(workdir.json(1, &hunt)["findings"][0]["example_seed"], "0", "-j{jobs}");
+    }
+}
+
+#[test]
 fn fresh_seeds_differ_each_time_and_a_limit_ends_the_hunt() {
     let workdir = Workdir::new();
     let timed = workdir.json(0, "hunt --build CLEAN --seconds 0.3 --jobs 1");
