@@ -249,9 +249,9 @@ impl<const FLAW: u8> Node for Lease<FLAW> {
 
 #[test]
 fn a_hunt_finds_a_node_that_is_counted_twice_and_settings_that_must_agree() {
-    assert!(hunt::<Lab<Lease<TRUSTS_NODE_NUMBERS>>>("", 30_000).is_some());
+    assert!(hunt::<Lab<Lease<TRUSTS_NODE_NUMBERS>>>("", 5_000).is_some());
     assert_eq!(hunt::<Lab<Lease<TRUSTS_NODE_NUMBERS>>>("faults.spare.percent = 0", 5_000), None);
-    assert!(hunt::<Lab<Lease<ASSUMES_ONE_WIDTH>>>("", 30_000).is_some());
+    assert!(hunt::<Lab<Lease<ASSUMES_ONE_WIDTH>>>("", 5_000).is_some());
     assert_eq!(
         hunt::<Lab<Lease<ASSUMES_ONE_WIDTH>>>("faults.reconfigure.percent = 0", 5_000),
         None

@@ -73,7 +73,10 @@ fn a_leak_that_cannot_be_trapped_shows_between_two_runs_of_even_one_seed() {
 fn a_leak_or_a_crash_outside_the_handlers_is_a_finding_too() {
     isolated(|t| {
         let assert_found = |mistake, place, kind: &str, seeds| {
-            let (findings, state) = hunt(t, &[mistake, place], seeds);
+            let (mut findings, state) = hunt(t, &[mistake, place], seeds);
+            // In some seeds a kill comes first, and the mistake is then made by a dead process.
+            findings.retain(|found| found["symptom"] != "a dead process's code ended the run");
+            assert!(!findings.is_empty(), "{mistake} {place}");
             for found in findings {
                 assert_eq!(found["kind"], kind, "{mistake} {place}");
                 t.reprise(1, format!("replay {} {state}", found["id"]));
