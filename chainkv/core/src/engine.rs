@@ -91,6 +91,9 @@ pub fn draft_name(manifest: &str) -> String {
 /// The keys that are the store's own.
 pub const RESERVED_KEYS: Range<&[u8]> = RESERVED_PREFIX..b"\xffchainkv;";
 
+/// Those of them that record IDs. No earlier format has a key in this range.
+pub const ID_KEYS: Range<&[u8]> = b"\xffchainkv:ids:"..b"\xffchainkv:ids;";
+
 /// A key with its new value, or `None` if it was deleted.
 pub type Change = (Bytes, Option<Bytes>);
 

@@ -7,31 +7,15 @@
 
 #![allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "it is not simulated")]
 
-use bytes::Bytes;
+mod common;
+
 use chainkv_core::Settings;
-use chainkv_core::engine::Change;
+use common::{RECORD_BYTES, measure, record, zipf};
 use reprise::Rng;
 use reprise_host::os::Directory;
 use std::sync::Arc;
-use std::time::Instant;
 
-const RECORD_BYTES: u64 = 116;
 const GETS: u64 = 200_000;
-
-fn record(key: u64) -> Change {
-    (format!("{key:016}").into(), Some(Bytes::from(format!("{key:0100}"))))
-}
-
-/// The seconds that some work takes, and what it adds to one of the kernel's counts of IO.
-fn measure(counter: &str, work: impl FnOnce()) -> (f64, f64) {
-    let count = || -> f64 {
-        let text = std::fs::read_to_string("/proc/self/io").unwrap();
-        text.lines().find_map(|line| line.strip_prefix(counter)?[2..].parse().ok()).unwrap()
-    };
-    let (began, before) = (Instant::now(), count());
-    work();
-    (began.elapsed().as_secs_f64(), count() - before)
-}
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let words: Vec<String> = std::env::args().skip(1).collect();
@@ -65,11 +49,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         )
     };
     report("load in order", write_round(&mut |key| key));
-    // Zipf's law with an exponent of one, and the hot keys scattered.
     let mut pick = |_| match distribution.as_str() {
-        "zipf" => {
-            (keys as f64).powf(rng.next_u64() as f64 / 2f64.powi(64)) as u64 * 2_654_435_761 % keys
-        }
+        "zipf" => zipf(&mut rng, keys),
         _ => rng.below(keys),
     };
     write_round(&mut pick);

@@ -6,6 +6,7 @@
 //! waste      finding space that small entries hide
 //! manifest   the one file that changes, which names all the others
 //! version    View: the runs of one checkpoint
+//! stack      why IDs have levels of their own
 //! run        tables whose keys do not overlap
 //! cursor     reading runs in key order
 //! writer     writing tables
@@ -29,6 +30,7 @@ mod filter;
 mod manifest;
 mod merge;
 mod run;
+mod stack;
 mod table;
 mod tree;
 mod version;

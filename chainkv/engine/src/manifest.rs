@@ -7,6 +7,7 @@
 use crate::Result;
 use crate::files::{Files, Pointer};
 use crate::run::Run;
+use crate::stack::Stack;
 use crate::table::{Table, TableInfo};
 use crate::version::Version;
 use crate::writer::Output;
@@ -30,6 +31,7 @@ struct Body {
     next_number: u64,
     summary: Bytes,
     fresh: Vec<SavedRun>,
+    /// Those of both stacks. A level's keys show which it is in.
     levels: Vec<SavedRun>,
 }
 
@@ -93,7 +95,7 @@ impl SavedRun {
 
 fn encode(version: &Version, save: fn(&Arc<Run>) -> SavedRun) -> Vec<u8> {
     let Version { files, fresh, levels, summary, .. } = version;
-    let [fresh, levels] = [fresh, levels].map(|runs| runs.iter().map(save).collect());
+    let [fresh, levels] = [fresh, &levels.concat()].map(|runs| runs.iter().map(save).collect());
     let (next_number, mut body) = (files.next_number.load(Ordering::Relaxed), Vec::new());
     codec::encode(&Body { next_number, summary: summary.clone(), fresh, levels }, &mut body);
     [header(VERSION, &body), body].concat()
@@ -143,9 +145,12 @@ pub fn read(files: Arc<Files>, name: &str) -> Result<Version> {
     let Body { next_number, summary, fresh, levels } =
         codec::decode(&body).ok_or_else(unknown_layout)?;
     files.next_number.store(next_number, Ordering::Relaxed);
-    let [fresh, levels]: [Result<_>; 2] =
+    let [fresh, levels]: [Result<Vec<_>>; 2] =
         [fresh, levels].map(|runs| runs.into_iter().map(|run| run.load(&files)).collect());
-    let version = Version { fresh: fresh?, levels: levels?, summary, ..Version::empty(files) };
+    let mut version = Version { fresh: fresh?, summary, ..Version::empty(files) };
+    for level in levels? {
+        version.levels[Stack::of(&level.tables[0].info.first) as usize].push(level);
+    }
     let names = version.files.disk.list()?;
     match version.files().iter().find(|file| names.binary_search(&file.id.name()).is_err()) {
         Some(file) => Err(file.id.damaged("is missing")),

@@ -3,13 +3,13 @@
 //! Each level's target is `level_ratio` times smaller than the next one's, counted back from the
 //! size of the last. Whatever is furthest over its target goes first: the fresh runs into the first
 //! level, or one table of a level into the next. Entries only ever move to the next older run, so a
-//! key's newer entry stays ahead of its older ones.
+//! key's newer entry stays ahead of its older ones. Each stack of levels has its own targets.
 
 use crate::cursor::walk;
 use crate::run::{Run, bytes_of};
+use crate::stack::{Extent, Stack};
 use crate::table::{BLOCK_BYTES, Table};
 use crate::version::Version;
-use crate::waste::Place;
 use crate::writer::Writer;
 use crate::{Result, manifest};
 use chainkv_core::engine::{LITTLE_DATA_BYTES, View};
@@ -24,25 +24,39 @@ const JOB_CHECKPOINTS: u64 = 4;
 const TABLES_FEW: u64 = 32;
 const TABLES_MANY: u64 = 256;
 
-#[derive(Clone, Copy)]
-enum Source {
+/// What one step merges.
+pub enum Source {
     Fresh,
-    Level(usize),
+    Table { stack: Stack, level: usize, index: usize },
+}
+
+/// What is furthest over its target.
+#[derive(Clone, Copy)]
+enum Fullest {
+    Fresh,
+    Level(Stack, usize),
+}
+
+/// The tables whose entries go into a level. The newest comes first.
+struct Upper<'a> {
+    tables: &'a [Arc<Table>],
+    /// The entries of any other are left out.
+    stack: Stack,
+    bytes: u64,
 }
 
 /// What a job has made.
 pub struct Outcome {
     /// How many of the oldest fresh runs are now in the levels.
     pub fresh_merged: usize,
-    pub levels: Vec<Arc<Run>>,
+    pub levels: [Vec<Arc<Run>>; 2],
     /// If it ended by finding little waste, how many fresh runs it had left.
     pub surveyed: Option<usize>,
 }
 
 impl Version {
     pub fn needs_merge(&self) -> bool {
-        self.most_urgent().is_some()
-            || (self.may_have_waste && self.file_bytes() >= LITTLE_DATA_BYTES)
+        self.fullest().is_some() || (self.may_have_waste && self.file_bytes() >= LITTLE_DATA_BYTES)
     }
 
     pub fn is_behind(&self) -> bool {
@@ -54,26 +68,26 @@ impl Version {
         let fresh = self.fresh.len();
         let mut budget = JOB_CHECKPOINTS * self.files.settings.checkpoint_bytes;
         while budget > 0
-            && let Some(Place { run, table }) = self.next_to_merge()?
+            && let Some(source) = self.next_to_merge()?
         {
-            budget = budget.saturating_sub(match run.checked_sub(self.fresh.len()) {
-                None => self.merge_fresh()?,
-                Some(level) => self.merge_table(level, table)?,
+            budget = budget.saturating_sub(match source {
+                Source::Fresh => self.merge_fresh()?,
+                Source::Table { stack, level, index } => self.merge_table(stack, level, index)?,
             });
-            self.levels.retain(|run| !run.tables.is_empty());
+            self.levels.iter_mut().for_each(|levels| levels.retain(|run| !run.tables.is_empty()));
             // A step may replace what the one before it wrote.
             self.files.remove_unneeded()?;
         }
-        self.levels.iter().try_for_each(|run| manifest::write_list(&self.files, run))?;
+        self.levels.iter().flatten().try_for_each(|run| manifest::write_list(&self.files, run))?;
         let surveyed = (budget > 0).then_some(self.fresh.len());
         Ok(Outcome { fresh_merged: fresh - self.fresh.len(), levels: self.levels, surveyed })
     }
 
-    fn next_to_merge(&self) -> Result<Option<Place>> {
-        Ok(match self.most_urgent() {
-            Some(Source::Fresh) => Some(Place { run: 0, table: 0 }),
-            Some(Source::Level(level)) => {
-                Some(Place { run: self.fresh.len() + level, table: self.cheapest_table(level) })
+    fn next_to_merge(&self) -> Result<Option<Source>> {
+        Ok(match self.fullest() {
+            Some(Fullest::Fresh) => Some(Source::Fresh),
+            Some(Fullest::Level(stack, level)) => {
+                Some(Source::Table { stack, level, index: self.cheapest_table(stack, level) })
             }
             None => self.most_hiding()?,
         })
@@ -90,15 +104,17 @@ impl Version {
     /// Little data gets smaller tables, since a step needs room for what it rewrites. Much data gets
     /// tables that grow in size as fast as in number, so that neither the files nor a step's length
     /// are in proportion to it: by default, 12 TB is 38,000 tables of 314 MB.
-    fn table_bytes(&self) -> u64 {
-        let (usual, data) = (self.files.settings.table_bytes, self.file_bytes());
+    fn table_bytes(&self, stack: Stack) -> u64 {
+        let usual = self.files.settings.table_bytes;
+        let data: u64 = self.runs_of(stack).map(|run| run.bytes).sum();
         let small = (data / TABLES_FEW).max(2 * BLOCK_BYTES).min(usual);
         (data / TABLES_MANY).saturating_mul(usual).isqrt().min(data / TABLES_MANY).max(small)
     }
 
-    fn most_urgent(&self) -> Option<Source> {
-        let mut worst = ((100 * self.fresh.len() / self.fresh_target()) as u64, Source::Fresh);
-        if let Some((last, upper)) = self.levels.split_last() {
+    fn fullest(&self) -> Option<Fullest> {
+        let mut worst = ((100 * self.fresh.len() / self.fresh_target()) as u64, Fullest::Fresh);
+        for stack in Stack::ALL {
+            let Some((last, upper)) = self.levels[stack as usize].split_last() else { continue };
             // A deletion is small, but is likely to free as much as the usual entry takes.
             let entry_bytes = last.entry_bytes();
             let mut target = last.bytes;
@@ -106,35 +122,42 @@ impl Version {
                 target = (target / self.ratio()).max(1);
                 let percent = 100 * (run.bytes + run.counts.deletions * entry_bytes) / target;
                 if percent > worst.0 {
-                    worst = (percent, Source::Level(level));
+                    worst = (percent, Fullest::Level(stack, level));
                 }
             }
         }
         (worst.0 >= 100).then_some(worst.1)
     }
 
-    /// Merges the oldest fresh runs into the first level, or into a new one if that has grown too
-    /// large for them. Returns the bytes that it took in.
+    /// Merges the oldest fresh runs into each stack's first level, or into a new one if that has grown
+    /// too large for them. Returns the bytes that it took in.
     fn merge_fresh(&mut self) -> Result<u64> {
-        let table_bytes = self.table_bytes();
+        let table_sizes = Stack::ALL.map(|stack| self.table_bytes(stack));
         let runs = self.fresh.split_off(self.fresh.len().saturating_sub(self.ratio() as usize));
-        let upper: Vec<_> = runs.iter().flat_map(|run| run.tables.clone()).collect();
-        let is_small = |run: &Arc<Run>| {
-            bytes_of(&run.tables[rewritten(run, &upper, table_bytes)])
-                <= self.ratio() * bytes_of(&upper)
-        };
-        if !self.levels.first().is_some_and(is_small) {
-            self.levels.insert(0, Arc::default());
+        let tables: Vec<_> = runs.iter().flat_map(|run| run.tables.clone()).collect();
+        let (ratio, mut bytes) = (self.ratio(), 0);
+        for (stack, extent) in Stack::ALL.into_iter().zip(Stack::divide(&tables)?) {
+            let Some(extent) = extent else { continue };
+            let (levels, table_bytes) =
+                (&mut self.levels[stack as usize], table_sizes[stack as usize]);
+            let is_small = |run: &Arc<Run>| {
+                bytes_of(&run.tables[rewritten(run, &extent, table_bytes)]) <= ratio * extent.bytes
+            };
+            if !levels.first().is_some_and(is_small) {
+                levels.insert(0, Arc::default());
+            }
+            let lower = rewritten(&levels[0], &extent, table_bytes);
+            bytes += extent.bytes + bytes_of(&levels[0].tables[lower.clone()]);
+            let upper = Upper { tables: &tables, stack, bytes: extent.bytes };
+            self.merge_into(0, upper, lower, None, table_bytes)?;
         }
-        let lower = rewritten(&self.levels[0], &upper, table_bytes);
-        let bytes = bytes_of(&upper) + bytes_of(&self.levels[0].tables[lower.clone()]);
-        self.merge_into(0, &upper, lower, None, table_bytes)?;
         Ok(bytes)
     }
 
     /// The table that rewrites least of the next level for its own size.
-    fn cheapest_table(&self, level: usize) -> usize {
-        let (run, next) = (&self.levels[level], &self.levels[level + 1]);
+    fn cheapest_table(&self, stack: Stack, level: usize) -> usize {
+        let levels = &self.levels[stack as usize];
+        let (run, next) = (&levels[level], &levels[level + 1]);
         let cost = |&index: &usize| {
             let table = &run.tables[index];
             let overlap = next.overlap(&table.info.first, &table.info.last);
@@ -144,61 +167,66 @@ impl Version {
     }
 
     /// Merges a table into the next level. Returns the bytes that it took in.
-    fn merge_table(&mut self, level: usize, index: usize) -> Result<u64> {
-        let (run, next) = (self.levels[level].clone(), self.levels[level + 1].clone());
-        let (upper, table_bytes) = (&run.tables[index..=index], self.table_bytes());
-        let mut lower = rewritten(&next, upper, table_bytes);
+    fn merge_table(&mut self, stack: Stack, level: usize, index: usize) -> Result<u64> {
+        let [run, next] =
+            [level, level + 1].map(|level| self.levels[stack as usize][level].clone());
+        let (tables, table_bytes) = (&run.tables[index..=index], self.table_bytes(stack));
+        let mut lower = rewritten(&next, &Extent::of(tables), table_bytes);
 
         // A sparse table may span any number of others. It is then merged a part at a time.
         let end = lower.start + 2 * self.ratio() as usize;
         let last_key = (end < lower.end).then(|| &next.tables[end - 1].info.last[..]);
         lower.end = lower.end.min(end);
 
-        let bytes = bytes_of(upper) + bytes_of(&next.tables[lower.clone()]);
-        let rest = if lower.is_empty() && upper[0].info.counts.deletions == 0 {
-            self.levels[level + 1] = next.replace(lower, upper);
+        let upper = Upper { tables, stack, bytes: bytes_of(tables) };
+        let bytes = upper.bytes + bytes_of(&next.tables[lower.clone()]);
+        let rest = if lower.is_empty() && tables[0].info.counts.deletions == 0 {
+            self.levels[stack as usize][level + 1] = next.replace(lower, tables);
             Vec::new()
         } else {
             self.merge_into(level + 1, upper, lower, last_key, table_bytes)?
         };
-        self.levels[level] = run.replace(index..index + 1, &rest);
+        self.levels[stack as usize][level] = run.replace(index..index + 1, &rest);
         Ok(bytes)
     }
 
-    /// Merges `upper`, of which the newest comes first, with the tables `lower` of a level. Returns
-    /// tables of the entries after `last_key`, which it leaves out.
+    /// Merges `upper` with the tables `lower` of a level. Returns tables of the entries after
+    /// `last_key`, which it leaves out.
     fn merge_into(
         &mut self,
         level: usize,
-        upper: &[Arc<Table>],
+        upper: Upper<'_>,
         lower: Range<usize>,
         last_key: Option<&[u8]>,
         table_bytes: u64,
     ) -> Result<Vec<Arc<Table>>> {
-        let (run, is_last) = (&self.levels[level], level + 1 == self.levels.len());
+        let levels = &mut self.levels[upper.stack as usize];
+        let (run, is_last) = (&levels[level], level + 1 == levels.len());
         // Equal shares leave no tiny table at the end.
-        let bytes = bytes_of(upper) + bytes_of(&run.tables[lower.clone()]);
+        let bytes = upper.bytes + bytes_of(&run.tables[lower.clone()]);
         let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
         let [mut merged, mut rest] = [share, u64::MAX].map(|it| Writer::new(&self.files, it));
-        walk(upper.chunks(1).chain([&run.tables[lower.clone()]]), &[], |(key, value), _| {
-            if last_key.is_some_and(|last| key > last) {
+        let runs = upper.tables.chunks(1).chain([&run.tables[lower.clone()]]);
+        walk(runs, upper.stack.first_key(), |(key, value), _| {
+            if Stack::of(key) != upper.stack {
+                // Other keys go on after the IDs.
+                return Ok(upper.stack == Stack::Data);
+            } else if last_key.is_some_and(|last| key > last) {
                 rest.add((key, value))?;
             } else if value.is_some() || !is_last {
                 merged.add((key, value))?;
             }
             Ok(true)
         })?;
-        self.levels[level] = run.replace(lower, &merged.finish()?);
+        levels[level] = run.replace(lower, &merged.finish()?);
         rest.finish()
     }
 }
 
 /// The tables of a run that merging `upper` into it replaces. A small neighbour is among them, or
 /// keys that come in order would leave ever more small files.
-fn rewritten(run: &Run, upper: &[Arc<Table>], table_bytes: u64) -> Range<usize> {
-    let first = upper.iter().map(|table| &table.info.first).min().expect("there is a table");
-    let last = upper.iter().map(|table| &table.info.last).max().expect("there is a table");
-    let Range { start, end } = run.overlap(first, last);
+fn rewritten(run: &Run, upper: &Extent, table_bytes: u64) -> Range<usize> {
+    let Range { start, end } = run.overlap(&upper.first, &upper.last);
     let small = |it: Option<&Arc<Table>>| it.is_some_and(|it| it.bytes() < table_bytes / 2);
     start - usize::from(small(run.tables[..start].last()))
         ..end + usize::from(small(run.tables.get(end)))

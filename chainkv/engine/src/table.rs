@@ -41,6 +41,13 @@ pub struct Counts {
 
 layout!(struct Counts { values, reserved, deletions });
 
+impl Counts {
+    /// Whether any of the entries can be for one of the store's own keys.
+    pub fn may_have_reserved(self) -> bool {
+        self.reserved + self.deletions > 0
+    }
+}
+
 /// An entry of the top block.
 pub struct Partition {
     pub index: Pointer,

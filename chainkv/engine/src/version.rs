@@ -4,6 +4,7 @@ use crate::cursor::walk;
 use crate::files::Files;
 use crate::filter::Fingerprint;
 use crate::run::Run;
+use crate::stack::Stack;
 use crate::{Result, manifest};
 use bytes::Bytes;
 use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, StorageError, View, Visit};
@@ -16,8 +17,8 @@ pub struct Version {
     pub files: Arc<Files>,
     /// The checkpoints that have not been merged yet, newest first.
     pub fresh: Vec<Arc<Run>>,
-    /// What they are merged into, newest and smallest first.
-    pub levels: Vec<Arc<Run>>,
+    /// What they are merged into, for each [`Stack`], newest and smallest first.
+    pub levels: [Vec<Arc<Run>>; 2],
     pub summary: Bytes,
     /// Whether a checkpoint has come since a merge last found little waste.
     pub may_have_waste: bool,
@@ -25,13 +26,18 @@ pub struct Version {
 
 impl Version {
     pub fn empty(files: Arc<Files>) -> Version {
-        let (summary, may_have_waste) = Default::default();
-        Version { files, fresh: Vec::new(), levels: Vec::new(), summary, may_have_waste }
+        let (levels, summary, may_have_waste) = Default::default();
+        Version { files, fresh: Vec::new(), levels, summary, may_have_waste }
     }
 
-    /// Newest first.
-    pub fn runs(&self) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
-        self.fresh.iter().chain(&self.levels)
+    /// Of two that have the same key, the newer comes first.
+    pub fn runs(&self) -> impl Iterator<Item = &Arc<Run>> {
+        self.fresh.iter().chain(self.levels.iter().flatten())
+    }
+
+    /// Those that may have a key of this stack, newest first.
+    pub fn runs_of(&self, stack: Stack) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
+        self.fresh.iter().chain(&self.levels[stack as usize])
     }
 
     fn tables(&self) -> impl Iterator<Item = FileInfo> {
@@ -63,7 +69,7 @@ impl View for Version {
 
     /// The oldest run knows its count, so only the keys of the others are looked up.
     fn count(&self) -> Result<u64> {
-        let mut newer = self.runs();
+        let mut newer = self.runs_of(Stack::Data);
         let Some(oldest) = newer.next_back() else { return Ok(0) };
         let mut count = oldest.counts.values - oldest.counts.reserved;
         walk(newer.map(|run| &run.tables[..]), &[], |(key, value), _| {
@@ -82,7 +88,8 @@ impl View for Version {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let (fingerprint, mut runs) = (Fingerprint::of(key), self.runs().peekable());
+        let fingerprint = Fingerprint::of(key);
+        let mut runs = self.runs_of(Stack::of(key)).peekable();
         while let Some(run) = runs.next() {
             if let Some(value) = run.get(key, fingerprint, runs.peek().is_none())? {
                 return Ok(value);

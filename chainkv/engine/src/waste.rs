@@ -8,11 +8,13 @@ use crate::Result;
 use crate::block::{Block, entry_bytes};
 use crate::files::Pointer;
 use crate::filter::Fingerprint;
+use crate::merge::Source;
 use crate::run::Run;
+use crate::stack::Stack;
 use crate::table::{Partition, Table};
 use crate::version::Version;
 use bytes::Bytes;
-use chainkv_core::engine::{LITTLE_DATA_BYTES, View};
+use chainkv_core::engine::LITTLE_DATA_BYTES;
 use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -22,17 +24,19 @@ const SAMPLES_MAX: u64 = 256;
 /// With more waste than this part of the tables, they take over 1.2 times the data.
 const WASTE_DIVISOR: u64 = 6;
 
-/// A table, by its run's place among all runs and its own within that.
+/// A table, by its run's place among those that may have other keys than IDs, and its own within that.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
-    pub run: usize,
-    pub table: usize,
+struct Place {
+    run: usize,
+    table: usize,
 }
 
 impl Version {
     /// If there is too much waste, the table that hides most of it beyond its own weight.
-    pub fn most_hiding(&self) -> Result<Option<Place>> {
-        let (bytes, runs) = (self.file_bytes(), Vec::from_iter(self.runs()));
+    /// IDs are never replaced, so their levels are not looked at.
+    pub fn most_hiding(&self) -> Result<Option<Source>> {
+        let runs = Vec::from_iter(self.runs_of(Stack::Data));
+        let bytes: u64 = runs.iter().map(|run| run.bytes).sum();
         let Some(oldest) = runs.last().filter(|_| bytes >= LITTLE_DATA_BYTES) else {
             return Ok(None);
         };
@@ -63,7 +67,11 @@ impl Version {
             }
         }
         let worst = hiders.into_iter().max_by_key(|&(_, hidden)| hidden).map(|(place, _)| place);
-        Ok(worst.filter(|_| wasted > samples / WASTE_DIVISOR))
+        let source = |Place { run, table }| match run.checked_sub(self.fresh.len()) {
+            None => Source::Fresh,
+            Some(level) => Source::Table { stack: Stack::Data, level, index: table },
+        };
+        Ok(worst.filter(|_| wasted > samples / WASTE_DIVISOR).map(source))
     }
 }
 

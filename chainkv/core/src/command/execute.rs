@@ -1,6 +1,7 @@
 //! What each command does. Every replica must reach the same result from the same log.
 
-use super::{Command, Condition, Reply, transfer_ids};
+use super::transfer_ids::{self, Arguments, Execute};
+use super::{Command, Condition, Reply, expiring_ids};
 use crate::codec;
 use crate::engine::StorageError;
 use alloc::vec::Vec;
@@ -183,23 +184,21 @@ fn change<K: Keyspace>(
         Command::Increment { key, by } => increment(keys, key, by)?,
         Command::Transfer { from, to, amount } => transfer(keys, from, to, amount)?,
         Command::TransferOnce { from, to, amount, id }
+        | Command::ExpiringTransfer { from, to, amount, id }
         | Command::OldTransferOnce { from, to, amount, id } => {
             let transfer = |keys: &mut K, replies: &mut Vec<u8>| {
                 change(keys, Command::Transfer { from, to, amount }, replies)
             };
-            let is_format_1 = matches!(command, Command::OldTransferOnce { .. });
-            let arguments = ((from, to), amount);
-            return transfer_ids::once(keys, id, is_format_1, arguments, &transfer, replies);
+            let arguments = Arguments::Transfer { from, to, amount };
+            return once(keys, &command, id, arguments, &transfer, replies);
         }
-        Command::Transaction { id: None, commands } => {
-            return transact(keys, commands, REPLIES_BYTES, replies);
-        }
-        Command::Transaction { id: Some(id), commands } => {
+        Command::Transaction { id, commands } | Command::ExpiringTransaction { id, commands } => {
+            let Some(id) = id else { return transact(keys, commands, REPLIES_BYTES, replies) };
             let transact = |keys: &mut K, replies: &mut Vec<u8>| {
                 transact(keys, commands, REMEMBERED_VALUES_BYTES, replies)
             };
-            // No transfer has an amount of zero, so neither can pass for a retry of the other.
-            return transfer_ids::once(keys, id, false, ((commands, b""), 0), &transact, replies);
+            let arguments = Arguments::Transaction { commands };
+            return once(keys, &command, id, arguments, &transact, replies);
         }
         Command::Get(_)
         | Command::GetMany(_)
@@ -210,6 +209,22 @@ fn change<K: Keyspace>(
     };
     codec::encode(&reply, replies);
     Ok(())
+}
+
+/// Executes a command unless its ID is known, by the rule of the format that logged it.
+fn once<K: Keyspace>(
+    keys: &mut K,
+    command: &Command<'_>,
+    id: &[u8],
+    arguments: Arguments<'_>,
+    execute: Execute<'_, K>,
+    replies: &mut Vec<u8>,
+) -> Result<(), StorageError> {
+    if command.has_expiring_id() {
+        let is_format_1 = matches!(command, Command::OldTransferOnce { .. });
+        return expiring_ids::once(keys, id, is_format_1, arguments, execute, replies);
+    }
+    transfer_ids::once(keys, id, arguments, execute, replies)
 }
 
 /// Executes a transaction that may read `limit` bytes of values, and appends its reply.

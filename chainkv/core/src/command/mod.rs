@@ -18,8 +18,9 @@
 //! 5. List it in `docs/chainkv/clients.md`.
 
 mod execute;
+pub(crate) mod expiring_ids;
 mod text;
-pub(crate) mod transfer_ids;
+mod transfer_ids;
 
 pub(crate) use execute::{
     Keyspace, LONG_BYTES, REMEMBERED_VALUES_BYTES, REPLIES_BYTES, VALUES_BYTES_MAX, WHOLE,
@@ -56,6 +57,8 @@ pub enum Command<'a> {
     Transfer { from: &'a [u8], to: &'a [u8], amount: i64 },
     /// `TRANSFER` with an `ID`.
     TransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
+    /// The same in a log of formats 2 to 4, whose IDs expired.
+    ExpiringTransfer { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
     /// The same in a log of format 1, which put no bound on a bucket of IDs.
     OldTransferOnce { from: &'a [u8], to: &'a [u8], amount: i64, id: &'a [u8] },
     /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
@@ -67,6 +70,8 @@ pub enum Command<'a> {
     Count,
     /// `MULTI` to `EXEC`, with the encoded commands between them. Its reply is an array of theirs.
     Transaction { id: Option<&'a [u8]>, commands: &'a [u8] },
+    /// The same in a log of format 3 or 4, whose IDs expired.
+    ExpiringTransaction { id: Option<&'a [u8]>, commands: &'a [u8] },
 }
 
 layout!(enum Command<'a> {
@@ -82,8 +87,10 @@ layout!(enum Command<'a> {
     9: ReplyLimit(bytes),
     10: Scan { from, count, pattern },
     11: Count,
-    12: TransferOnce { from, to, amount, id },
-    13: Transaction { id, commands },
+    12: ExpiringTransfer { from, to, amount, id },
+    13: ExpiringTransaction { id, commands },
+    14: TransferOnce { from, to, amount, id },
+    15: Transaction { id, commands },
 });
 
 /// When a `SET` takes effect.
@@ -158,7 +165,8 @@ impl<'a> Command<'a> {
     /// Whether `bytes` hold nothing but commands that this version could have logged.
     pub(crate) fn can_all_be_logged(bytes: &'a [u8]) -> bool {
         Command::are_all(bytes, |command| match command {
-            Command::Transaction { commands, .. } => {
+            Command::Transaction { commands, .. }
+            | Command::ExpiringTransaction { commands, .. } => {
                 Command::are_all(commands, Command::can_be_part)
             }
             _ => !command.is_scan(),
@@ -175,7 +183,19 @@ impl<'a> Command<'a> {
     }
 
     fn can_be_part(&self) -> bool {
-        !matches!(self, Command::Transaction { .. } | Command::ReplyLimit(_)) && !self.is_scan()
+        let is_transaction =
+            matches!(self, Command::Transaction { .. } | Command::ExpiringTransaction { .. });
+        !is_transaction && !matches!(self, Command::ReplyLimit(_)) && !self.is_scan()
+    }
+
+    /// Whether an earlier format logged it, with an ID that `expiring_ids.rs` records.
+    fn has_expiring_id(&self) -> bool {
+        matches!(
+            self,
+            Command::OldTransferOnce { .. }
+                | Command::ExpiringTransfer { .. }
+                | Command::ExpiringTransaction { id: Some(_), .. }
+        )
     }
 
     /// The commands of a transaction. None is a transaction itself, whatever a peer has sent.
@@ -194,8 +214,12 @@ impl<'a> Command<'a> {
     }
 
     /// Whether `test` holds of any key whose value the command may have to know, and of how
-    /// many of that value's bytes.
-    pub(crate) fn any_key_read(&self, mut test: impl FnMut(&[u8], usize) -> bool) -> bool {
+    /// many of that value's bytes. `has_old_ids` is false if `expiring_ids.rs` is known to have none.
+    pub(crate) fn any_key_read(
+        &self,
+        has_old_ids: bool,
+        mut test: impl FnMut(&[u8], usize) -> bool,
+    ) -> bool {
         match self {
             Command::Set { only_if: Condition::Always, .. }
             | Command::SetMany(_)
@@ -210,29 +234,40 @@ impl<'a> Command<'a> {
                 test(from, INTEGER_BYTES) || test(to, INTEGER_BYTES)
             }
             Command::TransferOnce { from, to, id, .. }
+            | Command::ExpiringTransfer { from, to, id, .. }
             | Command::OldTransferOnce { from, to, id, .. } => {
                 test(from, INTEGER_BYTES)
                     || test(to, INTEGER_BYTES)
-                    || transfer_ids::any_key(id, |key| test(key, WHOLE))
+                    || self.any_key_of_id(id, has_old_ids, |key| test(key, WHOLE))
             }
-            Command::Transaction { id, commands } => {
+            Command::Transaction { id, commands }
+            | Command::ExpiringTransaction { id, commands } => {
                 let test: &mut dyn FnMut(&[u8], usize) -> bool = &mut test;
-                id.is_some_and(|id| transfer_ids::any_key(id, |key| test(key, WHOLE)))
-                    || Command::parts(commands).any(|part| part.any_key_read(&mut *test))
+                id.is_some_and(|id| self.any_key_of_id(id, has_old_ids, |key| test(key, WHOLE)))
+                    || Command::parts(commands)
+                        .any(|part| part.any_key_read(has_old_ids, &mut *test))
             }
         }
     }
 
-    /// Visits every key that the command may change. Snapshots depend on none being left out.
+    fn any_key_of_id(&self, id: &[u8], has_old_ids: bool, test: impl FnMut(&[u8]) -> bool) -> bool {
+        match self.has_expiring_id() {
+            true => expiring_ids::any_key(id, test),
+            false => transfer_ids::any_key(id, has_old_ids, test),
+        }
+    }
+
+    /// Visits every key that the command may change.
     pub(crate) fn for_each_key_written(&self, mut visit: impl FnMut(&[u8])) {
         match self {
             Command::Set { key, .. } => visit(key),
             Command::SetMany(pairs) => pairs.iter().for_each(|(key, _)| visit(key)),
-            Command::Transaction { id, commands } => {
+            Command::Transaction { id, commands }
+            | Command::ExpiringTransaction { id, commands } => {
                 let visit: &mut dyn FnMut(&[u8]) = &mut visit;
                 Command::parts(commands).for_each(|part| part.for_each_key_written(&mut *visit));
                 if let Some(id) = id {
-                    transfer_ids::any_key(id, |key| {
+                    self.any_key_of_id(id, true, |key| {
                         visit(key);
                         false
                     });
@@ -241,7 +276,7 @@ impl<'a> Command<'a> {
             _ if self.is_read() => {}
             // The other writes change only keys that they have read.
             _ => {
-                self.any_key_read(|key, _| {
+                self.any_key_read(true, |key, _| {
                     visit(key);
                     false
                 });
@@ -255,13 +290,14 @@ impl<'a> Command<'a> {
         match self {
             Command::Set { key, .. } => is_reserved(key),
             Command::SetMany(pairs) => pairs.iter().any(|(key, _)| is_reserved(key)),
-            Command::TransferOnce { from, to, .. } | Command::OldTransferOnce { from, to, .. } => {
-                is_reserved(from) || is_reserved(to)
-            }
-            Command::Transaction { commands, .. } => {
+            Command::TransferOnce { from, to, .. }
+            | Command::ExpiringTransfer { from, to, .. }
+            | Command::OldTransferOnce { from, to, .. } => is_reserved(from) || is_reserved(to),
+            Command::Transaction { commands, .. }
+            | Command::ExpiringTransaction { commands, .. } => {
                 Command::parts(commands).any(|part| part.names_reserved_key())
             }
-            _ => self.any_key_read(|key, _| is_reserved(key)),
+            _ => self.any_key_read(false, |key, _| is_reserved(key)),
         }
     }
 
@@ -271,11 +307,13 @@ impl<'a> Command<'a> {
             Command::Get(_) | Command::Set { .. } | Command::Increment { .. } => 1,
             Command::Transfer { .. }
             | Command::TransferOnce { .. }
+            | Command::ExpiringTransfer { .. }
             | Command::OldTransferOnce { .. } => 2,
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
             Command::ReplyLimit(_) => 0,
-            Command::Transaction { id, commands } => {
+            Command::Transaction { id, commands }
+            | Command::ExpiringTransaction { id, commands } => {
                 let keys = Command::parts(commands).map(|part| part.key_count());
                 keys.sum::<usize>() + usize::from(id.is_some())
             }

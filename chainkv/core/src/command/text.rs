@@ -44,10 +44,12 @@ impl fmt::Display for Command<'_> {
                 writeln!(f, "TRANSFER{}{} {amount}", Word(from), Word(to))
             }
             Command::TransferOnce { from, to, amount, id }
+            | Command::ExpiringTransfer { from, to, amount, id }
             | Command::OldTransferOnce { from, to, amount, id } => {
                 writeln!(f, "TRANSFER{}{} {amount} ID{}", Word(from), Word(to), Word(id))
             }
-            Command::Transaction { id, commands } => {
+            Command::Transaction { id, commands }
+            | Command::ExpiringTransaction { id, commands } => {
                 write_words(f, if id.is_some() { "MULTI ID" } else { "MULTI" }, id)?;
                 Command::parts(commands).try_for_each(|part| write!(f, "{part}"))?;
                 writeln!(f, "EXEC")

@@ -7,7 +7,7 @@
 //! After a merge has met damage there are no more until it has passed or the node is rebuilt.
 //! Meanwhile checkpoints pile up, until only the log's room is left.
 
-use crate::engine::{Change, Engine, Merged, StorageError, View};
+use crate::engine::{Change, Engine, Merged, StorageError};
 use crate::io::warning;
 use crate::job::{self, JobOutput};
 use alloc::boxed::Box;
@@ -17,8 +17,8 @@ use reprise_host::{DiskError, Host, Instant, Span, sometimes};
 
 const REST_TICKS: u8 = 2;
 
-/// Gives a checkpoint's changes in order, from the view of the one before, unless that is damaged.
-type Sort = Arc<dyn Fn(Option<&dyn View>) -> Result<Vec<Change>, StorageError> + Send + Sync>;
+/// Gives a checkpoint's changes in order.
+type Sort = Arc<dyn Fn() -> Vec<Change> + Send + Sync>;
 
 pub(super) struct Checkpoints {
     /// `None` while a job owns it.
@@ -208,15 +208,13 @@ impl Checkpoints {
         if let Some((sort, summary)) = self.waiting.take_if(|_| !is_behind) {
             let mut engine = self.lend(host);
             self.writing = Some((sort.clone(), summary.clone()));
-            let is_sound = !self.cannot_merge;
             job::spawn(host, move |host| {
                 sometimes!(host, "checkpoint.writing");
                 let is_short = |min| host.disk().free_bytes().is_some_and(|room| room < min);
-                let changes = match room_min.is_some_and(is_short) {
+                let written = match room_min.is_some_and(is_short) {
                     true => Err(DiskError::Full.into()),
-                    false => sort(is_sound.then_some(&*engine.view())),
+                    false => engine.commit(Some((sort(), &summary)), merged),
                 };
-                let written = changes.and_then(|it| engine.commit(Some((it, &summary)), merged));
                 JobOutput::Checkpointed(written, engine)
             });
         } else if let Some(merged) = merged {

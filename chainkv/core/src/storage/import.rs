@@ -3,7 +3,7 @@
 use super::segment_format::{SegmentFormat, segment_name};
 use super::summary::{Owner, Summary};
 use super::{Batch, Catalog, directory, version};
-use crate::command::{RESERVED_PREFIX, transfer_ids};
+use crate::command::{RESERVED_PREFIX, expiring_ids};
 use crate::engine::{FileId, Keys, StorageError};
 use crate::{Command, Config, Entry, Epoch, Lineage, Position};
 use alloc::collections::BTreeSet;
@@ -83,7 +83,7 @@ impl Contents<'_> {
     /// For contents of format 1, whose first programs let clients store keys that are now the store's
     /// own. Those would be out of reach, or be taken for records of transfers.
     pub fn check_reserved_keys(&self) -> Result<(), StorageError> {
-        let mut clients_keys = transfer_ids::other_reserved_keys(self.keys)?;
+        let mut clients_keys = expiring_ids::other_reserved_keys(self.keys)?;
         let logged = self.entries.iter().map(Entry::commands);
         for command in logged.flat_map(Command::decode_all).filter(Command::names_reserved_key) {
             command.for_each_key_written(|key| match command {

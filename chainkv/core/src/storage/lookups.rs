@@ -9,7 +9,7 @@ use super::key::Key;
 use super::trial::Trial;
 use super::values::Values;
 use super::{Store, replies};
-use crate::command::{self, VALUES_BYTES_MAX, WHOLE};
+use crate::command::{self, VALUES_BYTES_MAX, WHOLE, expiring_ids};
 use crate::engine::{StorageError, View};
 use crate::job::{self, JobOutput};
 use crate::{Command, Entry, Position, codec};
@@ -99,7 +99,13 @@ impl Store {
     /// Whether these encoded commands need a key that is not in memory.
     pub(crate) fn lacks(&self, commands: &[u8]) -> bool {
         let is_lacking = |key: &[u8], bytes| self.table.in_memory(key, bytes).is_none();
-        Command::decode_all(commands).any(|command| command.any_key_read(is_lacking))
+        let has_old_ids = self.may_have_old_ids();
+        Command::decode_all(commands).any(|command| command.any_key_read(has_old_ids, is_lacking))
+    }
+
+    /// Whether an earlier format may have recorded IDs, among which each new one must be looked up.
+    fn may_have_old_ids(&self) -> bool {
+        self.table.in_memory(expiring_ids::COUNT_KEY, WHOLE) != Some(None)
     }
 
     pub(crate) fn can_look_up(&self) -> bool {
@@ -110,13 +116,13 @@ impl Store {
     /// since they may be gone by the time the rest have come.
     /// Stops before a command that would bring them beyond `limit`, and gives its offset.
     pub(crate) fn list_keys(&self, commands: &[u8], limit: usize, keys: &mut Vec<Wanted>) -> usize {
-        let mut rest = commands;
+        let (mut rest, has_old_ids) = (commands, self.may_have_old_ids());
         loop {
             let (offset, listed) = (commands.len() - rest.len(), keys.len());
             let Some(command) = codec::take::<Command<'_>>(&mut rest) else {
                 return commands.len();
             };
-            command.any_key_read(|key, bytes| {
+            command.any_key_read(has_old_ids, |key, bytes| {
                 if !self.table.has_changed(key) {
                     let key = Key::new(key).into_owned();
                     keys.push(Wanted { key, bytes, is_required: offset == 0 });
@@ -167,7 +173,8 @@ impl Store {
             }
             since.values.weight > 2 * VALUES_BYTES_MAX
         };
-        if !Command::decode_all(commands).any(|command| command.any_key_read(&mut overflows)) {
+        if !Command::decode_all(commands).any(|command| command.any_key_read(true, &mut overflows))
+        {
             since.to = self.next_checkpoint;
         }
     }

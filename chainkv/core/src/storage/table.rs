@@ -4,7 +4,7 @@ use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::key::Key;
 use super::values::Values;
-use crate::command::{Keyspace, transfer_ids};
+use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -116,10 +116,7 @@ impl Table {
         let next = Changes::new(self.recent.len(), self.recent.hasher());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
-        let sort = move |view: Option<&dyn View>| {
-            view.map_or_else(|| Ok(sorted(&frozen)), |view| with_expired_ids(&frozen, view))
-        };
-        self.checkpoints.begin(host, Arc::new(sort), summary);
+        self.checkpoints.begin(host, Arc::new(move || sorted(&frozen)), summary);
     }
 
     /// Gives the changes that are now saved. The view must be replaced next.
@@ -131,19 +128,6 @@ impl Table {
     pub(super) fn replace_view(&mut self, view: Arc<dyn View>) -> Arc<dyn View> {
         core::mem::replace(&mut self.view, view)
     }
-}
-
-/// The changes in order, and deletions of expired transfer IDs. The search for those covers twice
-/// as many as the changes can add.
-fn with_expired_ids(changes: &Changes, view: &dyn View) -> Result<Vec<Change>, StorageError> {
-    let mut all = sorted(changes);
-    let count = changes.get(&Key::new(transfer_ids::COUNT_KEY)).flatten();
-    if let Some(count) = count.filter(|count| transfer_ids::has_expired_any(count)) {
-        let swept = transfer_ids::sweep(view, count, 2 * changes.len())?;
-        all.extend(swept.into_iter().filter(|(key, _)| changes.get(&Key::new(key)).is_none()));
-        all.sort_by(|a, b| a.0.cmp(&b.0));
-    }
-    Ok(all)
 }
 
 fn sorted(changes: &Changes) -> Vec<Change> {

@@ -3,7 +3,7 @@
 use crate::device::Device;
 use bytes::Bytes;
 use chainkv_core::Settings;
-use chainkv_core::engine::{Change, Engine, RESERVED_KEYS, StorageError, View};
+use chainkv_core::engine::{Change, Engine, ID_KEYS, RESERVED_KEYS, StorageError, View};
 use reprise::Rng;
 use reprise_host::Disk;
 use std::collections::BTreeMap;
@@ -95,12 +95,13 @@ impl Contents {
 
 const KEYS: u64 = 1_000;
 
-/// Some are prefixes of others, and some are reserved.
+/// Some are prefixes of others, and some are reserved. Those lie on both sides of the IDs.
 pub fn key(number: u64) -> Bytes {
     match number {
         0 => Bytes::new(),
-        1..990 => format!("key{number}").into(),
-        _ => [RESERVED_KEYS.start, &[number as u8]].concat().into(),
+        1..800 => format!("key{number}").into(),
+        800..990 => [ID_KEYS.start, number.to_string().as_bytes()].concat().into(),
+        _ => [RESERVED_KEYS.start, &[(number * 25) as u8]].concat().into(),
     }
 }
 

@@ -243,6 +243,8 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
             Command::SetMany(keys(pairs.iter().map(|(name, _)| &name[..]))?, first)
         }
         core::Command::OldTransferOnce { .. }
+        | core::Command::ExpiringTransfer { .. }
+        | core::Command::ExpiringTransaction { .. }
         | core::Command::ReplyLimit(_)
         | core::Command::Scan { .. }
         | core::Command::Count => {
