@@ -193,6 +193,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Several keys to a page](sorted-runs.md): sorted runs inside redb, and simulated reads that take time
 - [Keeping the event loop off the disk](off-the-loop.md)
 - [A snapshot that follows the checkpoints](moving-snapshots.md)
+- [Every ID is kept for good](ids-for-good.md)
 - [Transfers that can be retried](transfer-ids.md), and scans, backups and planned stops
 - [One sync and one round trip for a pipeline](mixed-pipelines.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)

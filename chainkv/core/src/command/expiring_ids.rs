@@ -358,4 +358,44 @@ mod tests {
         assert!(is_executed(keys, neighbours.next().unwrap()));
         assert!(is_executed(keys, 0));
     }
+
+    fn encoded(commands: &[Command<'_>]) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        commands.iter().for_each(|command| codec::encode(command, &mut bytes));
+        bytes
+    }
+
+    fn replies_to(keys: &mut Keys, command: Command<'_>) -> Vec<u8> {
+        let mut replies = Vec::new();
+        crate::command::write(keys, &encoded(&[command]), &mut replies).unwrap();
+        replies
+    }
+
+    #[test]
+    fn a_transaction_from_an_old_log_gets_its_first_answer_when_it_is_sent_again() {
+        // A short reply is in a bucket, and a long one has a key of its own.
+        for memo_bytes in [1, 100] {
+            let keys = &mut Keys::from([(b"a".into(), b"9".into())]);
+            keys.insert(b"memo".into(), alloc::vec![b'v'; memo_bytes]);
+            let (from, to, amount, id) = (b"a", b"b", 2, b"inner");
+            let transfer = Command::TransferOnce { from, to, amount, id };
+            let old_transfer = Command::ExpiringTransfer { from, to, amount, id };
+            let [old, same, other] =
+                [(old_transfer, b"memo"), (transfer.clone(), b"memo"), (transfer.clone(), b"more")]
+                    .map(|(transfer, read)| encoded(&[transfer, Command::Get(read)]));
+            let id = Some(&b"outer"[..]);
+            let first = replies_to(keys, Command::ExpiringTransaction { id, commands: &old });
+            let before = keys.clone();
+            assert_eq!(before[&b"b"[..]], b"2");
+
+            assert_eq!(replies_to(keys, Command::Transaction { id, commands: &same }), first);
+            for (command, reply) in [
+                (Command::Transaction { id, commands: &other }, Reply::IdReused),
+                (transfer, Reply::Integer(1)),
+            ] {
+                assert!(Reply::decode_all(&replies_to(keys, command)).eq([reply]));
+            }
+            assert_eq!(*keys, before);
+        }
+    }
 }

@@ -4,7 +4,7 @@ use crate::device::Device;
 use crate::model::{open, tiny};
 use bytes::Bytes;
 use chainkv_core::Settings;
-use chainkv_core::engine::{Change, Engine};
+use chainkv_core::engine::{Change, Engine, ID_KEYS};
 use reprise::{Disk, Rng};
 use std::sync::Arc;
 
@@ -78,6 +78,42 @@ fn under_uniform_writes_traffic_space_and_cold_reads_stay_small() {
     });
     assert!(reads <= 6_000, "{reads} reads");
     assert!(device.state().open_files_max <= 3);
+}
+
+/// The IDs come to outweigh the accounts several times.
+#[test]
+fn ids_that_come_in_order_are_written_twice_and_leave_other_keys_cheap() {
+    const KEYS: u64 = 50_000;
+    const IDS: u64 = 400_000;
+    let id = |number: u64| [ID_KEYS.start, format!("{number:036}").as_bytes()].concat();
+    let [(written_without, _, gets_without), (written, lookups, gets)] = [0, 1_000].map(|batch| {
+        let ((device, mut engine), mut rng) = (loaded(KEYS, scaled_down(4 * KEYS)), Rng::new(0));
+        let mut lookups = 0;
+        let written = bytes_written(&device, || {
+            for round in 0..IDS / 1_000 {
+                let (mut changes, reads) =
+                    (random_records(&mut rng, 100, KEYS), device.state().reads);
+                // Each batch overlaps the one before.
+                for number in (0..batch).map(|nth| 2 * (round * 900 + nth) + round % 2) {
+                    assert_eq!(engine.view().get(&id(number)), Ok(None));
+                    changes.push((id(number).into(), Some(Bytes::from_static(&[7; 22]))));
+                }
+                lookups += device.state().reads - reads;
+                engine.checkpoint(changes, b"").unwrap();
+                engine.merge_all().unwrap();
+            }
+        });
+        let view = engine.view();
+        let [_, gets] = [(); 2].map(|()| {
+            device.state().reads = 0;
+            (0..5_000).for_each(|_| drop(view.get(&record(rng.below(KEYS)).0).unwrap().unwrap()));
+            device.state().reads
+        });
+        (written, lookups as u64, gets)
+    });
+    let bytes_each = (written - written_without) / IDS;
+    assert!(bytes_each < 300 && lookups < IDS / 20, "{bytes_each} bytes each, {lookups} reads");
+    assert!(gets < gets_without * 21 / 20, "{gets} reads, against {gets_without}");
 }
 
 /// Each checkpoint spans all the keys, and its deletions make it urgent.

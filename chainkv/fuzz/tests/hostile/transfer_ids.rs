@@ -1,4 +1,4 @@
-//! Transfer IDs that were chosen to share a bucket, and arguments that were chosen to share a hash.
+//! Repeats that come very late, IDs of earlier formats, and IDs or arguments that were chosen to collide.
 
 use chainkv_core::Settings;
 use chainkv_fuzz::{Memory, Rig, config};
@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::xxh3_64;
 
 const PREFIX: &[u8] = b"\xffchainkv:";
+/// Earlier formats expired an ID after this many newer ones.
 const IDS_KEPT: u64 = 100_000_000;
 
 #[test]
@@ -34,7 +35,7 @@ fn colliding_ids_are_all_remembered_and_no_value_grows_with_their_number() {
     let recovered = chainkv_core::recover(rig.disks()[0].clone(), &config(0, settings));
     let contents = recovered.unwrap().contents_at(u64::MAX).unwrap();
     let longest = contents.values().map(|value| value.len()).max().unwrap();
-    assert!((4_000..5_000).contains(&longest), "a value of {longest} bytes");
+    assert!(longest < 32, "a value of {longest} bytes");
 }
 
 fn colliding(number: u32) -> Vec<u8> {
@@ -49,6 +50,11 @@ fn varint(mut number: u64) -> Vec<u8> {
         number >>= 7;
     }
     [bytes, vec![number as u8]].concat()
+}
+
+/// What format 1 stored for a colliding ID, if it was recorded after as many others.
+fn old_record(number: u32) -> Vec<u8> {
+    [&varint(128)[..], &colliding(number), &varint(number.into()), &[0, 2, 2]].concat()
 }
 
 /// A cluster in which alice pays bob, and whose checkpoints a test may change.
@@ -109,24 +115,9 @@ impl Bank {
         self.1 = self.0.log_in();
     }
 
-    /// The size of all reserved keys and their values on node 0.
-    fn reserved_bytes(&mut self) -> usize {
-        self.checkpoint();
-        let disk = Memory::of(self.0.disks()[0].files());
-        let recovered = chainkv_core::recover(disk, &config(0, Bank::settings())).unwrap();
-        let contents = recovered.contents_at(u64::MAX).unwrap();
-        let ids = contents.iter().filter(|(key, _)| {
-            key.strip_prefix(PREFIX).is_some_and(|rest| !rest.starts_with(b"replies"))
-        });
-        ids.map(|(key, value)| key.len() + value.len()).sum()
-    }
-
     /// One whose first `count` colliding IDs are in one bucket, as format 1 left them.
     fn overfilled(count: u32) -> Bank {
-        let record = |number: u32| {
-            [&varint(128)[..], &colliding(number), &varint(number.into()), &[0, 2, 2]].concat()
-        };
-        let bucket = varint(count.into()).into_iter().chain((0..count).rev().flat_map(record));
+        let bucket = varint(count.into()).into_iter().chain((0..count).rev().flat_map(old_record));
         let key = &xxh3_64(&colliding(0)).to_le_bytes()[..3];
         let mut bank = Bank::new();
         bank.restart_with(&[(b"", varint(count.into())), (key, bucket.collect())]);
@@ -152,27 +143,56 @@ fn a_bucket_that_format_1_overfilled_does_not_slow_each_transfer_down() {
 }
 
 #[test]
-fn colliding_ids_last_as_long_as_promised_and_then_give_their_room_back() {
-    for overfilled in [0, 100] {
-        let mut bank = if overfilled > 0 { Bank::overfilled(overfilled) } else { Bank::new() };
-        bank.pay((overfilled..300).map(colliding), 1);
-        assert!(bank.reserved_bytes() > 300 * 128);
-
-        // One more brings the first ID to the very end of its time.
-        bank.restart_with(&[(b"", varint(IDS_KEPT - 1))]);
-        bank.pay([colliding(300)], 1);
+fn no_number_of_newer_ids_makes_a_repeat_pay_again() {
+    let mut bank = Bank::new();
+    bank.pay((0..300).map(colliding), 1);
+    bank.restart_with(&[(b"", varint(1_000 * IDS_KEPT))]);
+    for number in 300..350 {
+        bank.pay([colliding(number)], 1);
         bank.checkpoint();
-        assert_eq!(bank.known((0..=300).map(colliding)), 301);
+    }
+    assert_eq!(bank.pay((0..350).map(colliding), 1), ":1\r\n".repeat(350));
+    assert_eq!(bank.known((0..350).map(colliding)), 350);
+    assert_eq!(bank.0.ask(bank.1, "GET bob\n"), "$3\r\n350\r\n");
+}
 
-        // Fifty more, each with a checkpoint, make the first 200 expire.
-        bank.restart_with(&[(b"", varint(IDS_KEPT + 150))]);
-        for number in 301..351 {
-            bank.pay([colliding(number)], 1);
+#[test]
+fn ids_that_an_earlier_format_was_about_to_expire_are_kept_for_good() {
+    for in_bucket in [20, 100] {
+        let mut bank = Bank::overfilled(in_bucket);
+        let own_key = [&b"id:"[..], &colliding(in_bucket)].concat();
+        let own = [varint(1), old_record(in_bucket)].concat();
+        bank.restart_with(&[(b"", varint(IDS_KEPT)), (&own_key, own)]);
+        for first in (200..600).step_by(50) {
+            bank.pay((first..first + 50).map(colliding), 1);
             bank.checkpoint();
         }
-        assert_eq!(bank.known((200..351).map(colliding)), 151);
-        assert!(bank.reserved_bytes() < 165 * 2 * 150, "{} bytes", bank.reserved_bytes());
-        assert_eq!(bank.known((0..200).map(colliding)), 0);
+        bank.restart_with(&[]);
+        assert_eq!(bank.known((0..=in_bucket).map(colliding)), in_bucket as usize + 1);
+    }
+}
+
+/// Some replicas had deleted such a record, so all must act as if they had.
+#[test]
+fn a_record_that_an_earlier_format_was_free_to_delete_counts_as_missing() {
+    let mut bank = Bank::new();
+    let own_key = [&b"id:"[..], &colliding(0)].concat();
+    let own = [varint(1), old_record(0)].concat();
+    bank.restart_with(&[(b"", varint(IDS_KEPT + 1)), (&own_key, own)]);
+    assert_eq!(bank.known([colliding(0)]), 0);
+}
+
+#[test]
+fn no_handler_reads_the_disk_for_an_id_with_or_without_old_ones() {
+    for mut bank in [Bank::new(), Bank::overfilled(20)] {
+        for _ in 0..2 {
+            bank.restart_with(&[]);
+            bank.0.take_handler_reads();
+            for first in (20..320).step_by(100) {
+                assert_eq!(bank.pay((first..first + 100).map(colliding), 1), ":1\r\n".repeat(100));
+            }
+            assert_eq!(bank.0.take_handler_reads(), 0);
+        }
     }
 }
 
@@ -241,19 +261,17 @@ fn a_transaction_and_its_transfers_may_share_a_bucket() {
 }
 
 #[test]
-fn long_replies_count_as_several_ids_and_give_their_room_back() {
+fn a_long_reply_is_given_again_however_late() {
     let mut bank = Bank::new();
     bank.0.ask(bank.1, &format!("SET long {}\n", "v".repeat(10 << 10)));
-    let count = |bank: &mut Bank, id: &str| {
-        let reply = bank.0.ask(bank.1, &format!("MULTI ID {id}\nGET long\nINCR n\nEXEC\n"));
-        reply.lines().last().unwrap().to_owned()
+    let run = |bank: &mut Bank, id: &str| {
+        bank.0.ask(bank.1, &format!("MULTI ID {id}\nGET long\nINCR n\nEXEC\n"))
     };
-    assert_eq!(count(&mut bank, "first"), ":1");
-    bank.restart_with(&[(b"", varint(IDS_KEPT - 11))]);
-    assert_eq!(count(&mut bank, "second"), ":2");
-    assert!(bank.reserved_bytes() > 20 << 10);
-    assert_eq!(count(&mut bank, "first"), ":1");
-    bank.pay([b"third".into()], 1);
-    assert!(bank.reserved_bytes() < 11 << 10);
-    assert_eq!(count(&mut bank, "second"), ":2");
+    let first = run(&mut bank, "first");
+    assert!(first.len() > 10 << 10 && first.ends_with(":1\r\n"));
+    bank.restart_with(&[(b"", varint(1_000 * IDS_KEPT))]);
+    assert!(run(&mut bank, "second").ends_with(":2\r\n"));
+    bank.0.ask(bank.1, "DEL long\n");
+    bank.checkpoint();
+    assert_eq!(run(&mut bank, "first"), first);
 }
