@@ -98,7 +98,7 @@ The histories are drawn, not enumerated, and chain changes in them do not overla
 
 ## The upgrade
 A machine's first seat is made from what format 4 knew (`old-formats/src/seat.rs`). Its place becomes its signature, its log's roster becomes a roll from the last chain that it joined, and `served` becomes a roll of that lineage.
-Format 4 let five directories move together, so a moved directory takes other names for all places, and five such agree with each other. That keeps its weakness for copies of five format-4 directories, at their first start only. One or two that move by hand during the upgrade need `recover`.
+Format 4 let five directories move together. At first a moved directory therefore took other names for all places, so that five such agreed with each other. But copies of five hung nodes then served beside their originals, so a moved directory now signs for nothing, and five need `recover`.
 Earlier formats knew nothing of machines, so their first rolls ask for none.
 
 ## What it costs

@@ -21,3 +21,6 @@ To refuse every stalled client is simpler. But it refuses a ledger's own bulk tr
 **Cost.** Slow bulk loads hold up to 32 MiB each, where they held 1 MiB. One that is longer than that, has no IDs, and gets through less than 0.7 MB a second now gets `UNAVAILABLE` for its rest.
 
 **Tests.** `slow_pipelines_are_each_taken_in_up_to_their_quota` and the three that follow it, in `chainkv/fuzz/tests/hostile/long_pipelines.rs`.
+
+**Plain `SET`s, later.** The table's middle row still let a repeat undo another client's write. A node with no room can only refuse a pipeline or leave it standing, so those are now refused like any other write with no ID. The stalled client is refused itself once clients hold three quarters, and no longer the largest, which might have been safe to repeat. Crowds still outlast a failover, which takes under three seconds.
+We weighed spilling input to the disk, which only moves the limit and loads a disk that may be the cause. We also weighed holding back clients that have had nothing executed yet, but those would get no answer in time. The price is that a crowd of bulk loads with no IDs is refused down to as many as get 0.7 MB a second each.

@@ -3,6 +3,9 @@
 //! Format 4 told machines apart by their *places*, and each log had a *roster* of the places that
 //! quorums had named. A place becomes a signature, and a roster becomes a roll. Earlier formats knew
 //! nothing of machines, so their rolls ask for none.
+//!
+//! Format 4 let five directories move together. Those cannot be told from copies of five nodes that
+//! only hang, so their new places sign for nothing on the rolls.
 
 use crate::layouts::{self, Epoch as OldEpoch};
 use crate::segment::{self, Segment};
@@ -32,6 +35,7 @@ struct Roster {
 
 /// The epoch of the last START that the log took as a member, and its place then.
 #[derive(Default, Deserialize)]
+#[expect(dead_code, reason = "the place is only skipped")]
 enum Joined {
     #[default]
     Never,
@@ -49,22 +53,14 @@ struct LogEnd {
 /// The seat of a machine that has none yet. It is empty unless an earlier program has run there.
 pub fn first_seat(disk: &dyn Disk, node: NodeId, notes: Notes) -> Result<Seat, StorageError> {
     let mut seat = Seat::default();
-    let mut own_place = notes.place;
     if let Some(log) = read_log_end(disk)?.filter(|log| !log.is_blank) {
-        let (joined_in, joined_at) = match log.roster.joined {
-            Joined::Never => (Epoch::default(), notes.place),
-            Joined::Settled(epoch, place) | Joined::Arriving(epoch, place) => {
-                (epoch.into(), Some(place))
-            }
+        let joined_in = match log.roster.joined {
+            Joined::Never => Epoch::default(),
+            Joined::Settled(epoch, _) | Joined::Arriving(epoch, _) => epoch.into(),
         };
-        // Format 4 let five directories move together. Those that have moved therefore take other
-        // names for all places, and so agree only with each other.
-        let has_moved = joined_at != notes.place;
-        let name = |place: u64| if has_moved { !place } else { place };
-        own_place = joined_at.map(name);
-        seat.rolls.push(roll(&log, joined_in, name));
+        seat.rolls.push(roll(&log, joined_in));
     }
-    seat.signed.extend(own_place.map(|place| (BootId(place), EVERY_EPOCH)));
+    seat.signed.extend(notes.place.map(|place| (BootId(place), EVERY_EPOCH)));
 
     // The data that went with this note is lost, so only other seats can say who was in that chain.
     // Until one does, this roll asks for a machine that does not exist.
@@ -77,13 +73,13 @@ pub fn first_seat(disk: &dyn Disk, node: NodeId, notes: Notes) -> Result<Seat, S
 }
 
 /// The places of the chain that the log joined in this epoch, and those that were named later.
-fn roll(log: &LogEnd, joined_in: Epoch, name: impl Fn(u64) -> u64) -> Roll {
+fn roll(log: &LogEnd, joined_in: Epoch) -> Roll {
     let mut signatures = Vec::new();
     for (node, places) in (0..).map(NodeId).zip(&log.roster.places) {
         for &(named_in, place) in places.iter().flatten() {
             // A roster did not record that the latest place was named again.
             let named_in = Epoch::from(named_in);
-            signatures.push((Member { node, boot: BootId(name(place)) }, named_in.max(joined_in)));
+            signatures.push((Member { node, boot: BootId(place) }, named_in.max(joined_in)));
             if named_in <= joined_in {
                 break; // That chain followed all that the former place had done.
             }

@@ -96,7 +96,7 @@ impl Gateway {
         }
         self.has_pushed_all_back = false;
         let is_due = |(&conn, connection): (&ConnId, &mut Connection)| {
-            (connection.tick_pressure(&self.settings) || connection.is_due(now)).then_some(conn)
+            (connection.tick_pressure() || connection.is_due(now)).then_some(conn)
         };
         for conn in self.connections.iter_mut().filter_map(is_due).collect::<Vec<_>>() {
             self.serve(io, protocol, conn, |_, _, _| {});

@@ -120,9 +120,9 @@ impl Gateway {
         conn: ConnId,
         bytes: &[u8],
     ) {
-        let settings = self.settings;
+        let (settings, room) = (self.settings, self.room());
         self.serve(io, protocol, conn, |io, connection, _| {
-            connection.receive(io, &settings, bytes)
+            connection.receive(io, &settings, room, bytes)
         });
         self.push_all_back(io);
         self.shed(io, protocol);

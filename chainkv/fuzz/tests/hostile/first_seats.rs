@@ -17,10 +17,11 @@ fn originals() -> [Machine; NODES] {
     let mut disks = unpack("format-4.tar.gz", "data").map(Memory::of).into_iter();
     std::array::from_fn(|node| {
         let disk = disks.next().unwrap();
-        // A directory that has moved signs with the complement of the place in which it was written.
+        // Its own roll names the place in which it was written.
         let moved = first_seat(&*disk, NodeId(node as u8), Notes::default()).unwrap();
-        let notes =
-            Notes { place: Some(!moved.signed[0].0.0), served: Some(moved.rolls[0].lineage) };
+        let roll = &moved.rolls[0];
+        let (own, _) = roll.signatures.iter().find(|(own, _)| own.node.index() == node).unwrap();
+        let notes = Notes { place: Some(own.boot.0), served: Some(roll.lineage) };
         Machine { disk, notes }
     })
 }
@@ -45,11 +46,18 @@ fn refused(machines: &[Machine; NODES]) -> Vec<u8> {
 }
 
 #[test]
-fn five_need_no_operator_where_they_were_or_if_all_have_moved() {
-    let mut machines = originals();
-    assert_eq!(refused(&machines), [0_u8; 0]);
-    machines.iter_mut().for_each(|machine| machine.notes = Notes::default());
-    assert_eq!(refused(&machines), [0_u8; 0]);
+fn five_need_no_operator_where_they_were() {
+    assert_eq!(refused(&originals()), [0_u8; 0]);
+}
+
+/// The originals may only hang, and serve again.
+#[test]
+fn copies_of_all_five_are_no_quorum() {
+    for place in [None, Some(77)] {
+        let mut machines = originals();
+        machines.iter_mut().for_each(|machine| machine.notes = Notes { place, served: None });
+        assert_eq!(refused(&machines), [0, 1, 2, 3, 4]);
+    }
 }
 
 #[test]

@@ -99,20 +99,38 @@ fn a_slow_pipeline_beyond_its_quota_is_refused_before_its_send_times_out() {
     assert!(count_answers(&mut rig, conn, 40 << 10) < 40 << 10);
 }
 
-#[test]
-fn a_pipeline_that_would_count_twice_does_not_stand_still_behind_other_clients() {
+/// Sends 6 MiB of this command while other clients fill the memory. Gives how many were executed.
+fn send_behind_other_clients(command: &str) -> (Rig, usize) {
     let settings =
         Settings { request_timeout_ms: 60_000, client_bytes: 32 << 20, ..Settings::default() };
     let mut rig = Rig::serving(settings);
     let conn = rig.log_in();
-    let mut crowd = Crowd::new(&mut rig, 8, writes(4));
+    let mut crowd = Crowd::new(&mut rig, 8, with_id(&writes(1)[..1 << 10]).repeat(4 << 10));
     rig.partition(true);
     crowd.send_for(&mut rig, 3);
-    let increment = format!("INCR {}\n", "n".repeat(1_018));
-    send_all(&mut rig, conn, &increment.repeat(6 << 10));
+    send_all(&mut rig, conn, &command.repeat(6 << 10));
     rig.partition(false);
     let answers = count_answers(&mut rig, conn, 6 << 10);
+    let refused = rig.metric(r#"evictions_total{reason="overload"}"#);
+    assert_eq!(refused, 1, "no other client is refused in its place");
+    (rig, answers)
+}
+
+#[test]
+fn a_pipeline_that_would_count_twice_does_not_stand_still_behind_other_clients() {
+    let increment = format!("INCR {}\n", "n".repeat(1_018));
+    let (mut rig, answers) = send_behind_other_clients(&increment);
+    let conn = rig.log_in();
     assert_eq!(rig.ask(conn, &increment), format!(":{}\r\n", answers + 1));
+}
+
+#[test]
+fn nor_does_one_of_plain_sets_which_could_undo_a_later_write() {
+    assert!(send_behind_other_clients(&writes(1)[..1 << 10]).1 > 0);
+}
+
+fn with_id(commands: &str) -> String {
+    format!("MULTI ID load\n{commands}EXEC\n")
 }
 
 #[test]
@@ -178,17 +196,34 @@ fn assert_none_refused(rig: &mut Rig) {
     assert_eq!(rig.metric(r#"evictions_total{reason="overload"}"#), 0, "clients were refused");
 }
 
+/// Each of so many clients sends 4 MiB of these commands, while there is no chain.
+fn crowd_without_a_chain(clients: usize, commands: &str) -> (Rig, Crowd) {
+    let mut rig = with_32_mebibytes();
+    let crowd = Crowd::new(&mut rig, clients, commands.repeat((4 << 20) / commands.len()));
+    rig.partition(true);
+    (rig, crowd)
+}
+
 /// With no chain, all batches time out together, and all clients begin their next at once.
 fn outrun_the_chain(clients: usize, commands: &str) {
-    let mut rig = with_32_mebibytes();
-    let mut crowd = Crowd::new(&mut rig, clients, commands.repeat((4 << 20) / commands.len()));
+    let writes = commands.trim_start_matches("MULTI\n").trim_end_matches("EXEC\n");
+    let (mut rig, mut crowd) = crowd_without_a_chain(clients, &with_id(writes));
     let bystander = rig.log_in();
-    rig.partition(true);
     for _ in 0..14 {
         crowd.send_for(&mut rig, 1);
         assert_eq!(rig.ask(bystander, "PING\n"), "+PONG\r\n");
     }
     assert_none_refused(&mut rig);
+
+    // Without IDs, they outlast a failover. After that none may stand still until it is sent again.
+    let (mut rig, mut crowd) = crowd_without_a_chain(clients, commands);
+    crowd.send_for(&mut rig, 2);
+    assert_none_refused(&mut rig);
+    let sent_before = Vec::from_iter(crowd.clients.iter().map(|&(_, sent)| sent));
+    crowd.send_for(&mut rig, 2);
+    for (&(_, sent), before) in crowd.clients.iter().zip(sent_before) {
+        assert!(sent == crowd.pipeline.len() || sent >= before + (1 << 20), "a send stood still");
+    }
 }
 
 fn large_writes(count: usize) -> String {
@@ -214,7 +249,9 @@ fn many_pipelines_of_large_transactions_are_slowed_and_not_refused() {
 
 #[test]
 fn very_many_pipelines_are_all_stopped_before_their_next_read() {
-    [440, 470, 500].into_iter().for_each(|clients| outrun_the_chain(clients, &writes(1)));
+    [440, 470, 500]
+        .into_iter()
+        .for_each(|clients| outrun_the_chain(clients, &writes(1)[..1 << 10]));
 }
 
 #[test]

@@ -77,6 +77,32 @@ fn a_transaction_with_an_id_reads_at_most_64_kib_and_still_writes() {
     ));
 }
 
+/// No store can tell a library's repeat from a second command, unless it has an ID. So money cannot
+/// move without one, and any other write may have one.
+#[test]
+fn a_write_that_is_resent_after_a_crash_counts_twice_only_if_it_has_no_id() {
+    let writes = "TRANSFER a b 1 ID x\nMULTI ID y\nINCR with\nEXEC\nINCR without\n";
+    for has_taken_effect in [false, true] {
+        let mut rig = Rig::serving(Settings::default());
+        let conn = rig.log_in();
+        rig.ask(conn, "SET a 9\n");
+        rig.partition(!has_taken_effect);
+        rig.send(conn, writes.as_bytes());
+        // Its replies are lost with the process.
+        rig.restart(0, Memory::of(rig.disks()[0].files()));
+        rig.partition(false);
+        rig.wait(Span::secs(10));
+
+        let conn = rig.log_in();
+        assert!(!rig.ask(conn, writes).contains('-'));
+        rig.wait(Span::secs(10));
+        let without = 1 + u8::from(has_taken_effect);
+        let expected = format!("*3\r\n$1\r\n1\r\n$1\r\n1\r\n$1\r\n{without}\r\n");
+        assert_eq!(rig.ask(conn, "MGET b with without\n"), expected);
+        assert!(rig.ask(conn, "TRANSFER a b 1\n").starts_with("-ERR"), "money needs an ID");
+    }
+}
+
 #[test]
 fn transfers_that_format_2_logged_without_ids_replay_with_the_same_results() {
     let disks = unpack("format-2-transfers.tar.gz", "data").map(Memory::of);

@@ -124,10 +124,16 @@ fn a_backup_of_format_2_is_restored_with_every_key_and_id() {
 }
 
 /// The second start finds files of both formats in each directory.
-fn assert_directories_and_backup_open(archive: &str) {
+fn assert_directories_and_backup_open(archive: &str, knows_its_machines: bool) {
     let (folder, port) = (unpack(archive, &["data", "backup"]), free_ports(5));
-    for _ in 0..2 {
+    for is_first in [true, false] {
         let _nodes = start(&folder, port);
+        // These are copies, whose originals might only hang.
+        if is_first && knows_its_machines {
+            let waits = |node| read(node, "CHAINKV STATUS").contains("wait:replaced_process");
+            eventually("all five wait", || (port..port + 5).all(waits));
+            assert!(on_ports("recover", port, "recover\n").status.success());
+        }
         assert_has_all_of_format_2(port);
     }
     std::fs::remove_dir_all(folder.path().join("data/4")).unwrap();
@@ -142,12 +148,12 @@ fn assert_directories_and_backup_open(archive: &str) {
 
 #[test]
 fn directories_and_a_backup_of_format_3_have_every_key_and_id() {
-    assert_directories_and_backup_open("format-3.tar.gz");
+    assert_directories_and_backup_open("format-3.tar.gz", false);
 }
 
 #[test]
 fn directories_and_a_backup_of_format_4_have_every_key_and_id() {
-    assert_directories_and_backup_open("format-4.tar.gz");
+    assert_directories_and_backup_open("format-4.tar.gz", true);
 }
 
 #[test]

@@ -17,8 +17,9 @@ use reprise::{FiredFault, Inspector, NodeId, Setup, Span};
 const UNREAD_FOR: Span = Span::millis(2_500);
 const SILENT_FOR: Span = Span::secs(27);
 const QUIET_FOR: Span = Span::millis(180);
-/// The same for a pipeline beyond its quota, which gets through too slowly for its sender to wait.
-const STALLED_FOR: Span = Span::millis(2_500);
+/// The same for a pipeline of which less than this much gets through, so that its sender may give up.
+pub const STALLED_FOR: Span = Span::millis(2_500);
+pub const STALL_BYTES: u64 = 2 << 20;
 /// The longest request. A node stops reading from a client that is so far ahead.
 const REQUEST_BYTES: u64 = 1 << 20;
 /// Buffers may take so many times what they hold.
@@ -43,8 +44,9 @@ pub struct Ending<'a> {
     pub opened_at: Span,
     /// The longest that its client has gone without taking a reply that it was owed.
     pub unread_for: Span,
-    /// When it last began to send with nothing unanswered, and the bytes that it has sent since.
-    pub pipeline_began_at: Span,
+    /// Whether it has sent a write with no ID, and its pipeline has got through too slowly.
+    pub is_stalled: bool,
+    /// What it has sent since it last had nothing unanswered.
     pub pipeline_bytes: u64,
     pub reads_late: bool,
     pub was_refused: bool,
@@ -75,10 +77,10 @@ impl Endings {
     pub fn check_refusal(&self, ending: &Ending<'_>) -> Result<(), Violation> {
         let &Ending { world, node, opened_at, .. } = ending;
         let held = |most| OVERHEAD * ending.pipelines.iter().map(|&it| it.min(most)).sum::<u64>();
-        let is_stalled = ending.pipeline_bytes > self.client_bytes / 4
-            && world.now() >= ending.pipeline_began_at + STALLED_FOR;
+        let has_no_room = ending.pipeline_bytes > self.client_bytes / 4
+            || held(u64::MAX) >= self.client_bytes / 4 * 3;
         let has_reason = ending.stop().is_some()
-            || is_stalled
+            || (ending.is_stalled && has_no_room)
             || (ending.unread_for >= UNREAD_FOR && held(u64::MAX) > self.client_bytes / 4)
             || held(REQUEST_BYTES) > self.client_bytes
             || (world.now() >= opened_at + SILENT_FOR && may_silence(world, node, opened_at))

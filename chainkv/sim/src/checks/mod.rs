@@ -57,7 +57,7 @@ mod waits;
 pub use chains::Chains;
 pub use durable_log::logged_command;
 pub use efficiency::check_stalls;
-pub use endings::{Ending, Endings, Unanswered};
+pub use endings::{Ending, Endings, STALL_BYTES, STALLED_FOR, Unanswered};
 pub use excuses::{has_low_latency, may_silence};
 pub use pace::Pace;
 pub use waits::Waits;

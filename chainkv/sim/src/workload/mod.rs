@@ -36,6 +36,7 @@ use status_client::StatusClient;
 pub const SWEEP: u64 = 0;
 const SENDING: u64 = 16;
 const TRICKLE: u64 = 17;
+const CRAWLING: u64 = 18;
 const FIRST_BOOT: u64 = 1;
 const PROVE: u64 = 2;
 const SCAN: u64 = 3;
@@ -229,6 +230,7 @@ impl Workload {
             }
             ClientEvent::Closed(conn) => self.connections.closed(clients, record, chains, conn),
             ClientEvent::Timer(SENDING) => self.connections.poll_sending(clients, record),
+            ClientEvent::Timer(CRAWLING) => self.connections.poll_crawling(clients, record),
             ClientEvent::Timer(TRICKLE) => self.connections.trickle(clients),
             ClientEvent::Timer(SWEEP) => {
                 clients.set_timer(SWEEP, SWEEP_EVERY);

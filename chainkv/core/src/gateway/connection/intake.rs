@@ -2,13 +2,14 @@
 //!
 //! Pushing back saves memory. But a library whose send stands still for a few seconds sends its whole
 //! pipeline again, so a client that is held up for long may use its quota: a quarter of `client_bytes`.
-//! Beyond that it is still only slowed, unless a repeat would do harm. It is then refused instead.
+//! Beyond that, or once all clients together have too little room, it is still only slowed, unless it
+//! has sent a write with no ID. It is then refused instead.
 
 use super::{Connection, Eviction, Step};
 use crate::gateway::buffers::{SMALL_BYTES, with_slack};
 use crate::gateway::resp::REQUEST_BYTES_MAX;
 use crate::io::Io;
-use crate::{Command, Condition, Settings};
+use crate::{Command, Settings};
 use alloc::collections::VecDeque;
 use reprise_host::buggify;
 
@@ -40,33 +41,12 @@ pub(super) struct Pressure {
     ticks: u8,
 }
 
-/// What it would do if a library sent a command for the second time.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-enum Repeat {
-    /// It is a read, or has an ID.
-    #[default]
-    Harmless,
-    /// It stores the same again, which matters only if another client has written in between.
-    Overwrites,
-    /// Its effect or its reply depends on what the first try did.
-    Differs,
-}
-
-impl Repeat {
-    fn of(command: &Command<'_>) -> Repeat {
-        match command {
-            _ if command.is_read() => Repeat::Harmless,
-            Command::TransferOnce { .. } | Command::Transaction { id: Some(_), .. } => {
-                Repeat::Harmless
-            }
-            Command::Transaction { id: None, commands } => {
-                Command::parts(commands).map(|part| Repeat::of(&part)).max().unwrap_or_default()
-            }
-            Command::Set { only_if: Condition::Always, .. } | Command::SetMany(_) => {
-                Repeat::Overwrites
-            }
-            _ => Repeat::Differs,
-        }
+/// Whether it would do harm to send this command again. Even a plain `SET` may undo a later write.
+fn counts_twice(command: Command<'_>) -> bool {
+    match command {
+        Command::TransferOnce { .. } | Command::Transaction { id: Some(_), .. } => false,
+        Command::Transaction { id: None, commands } => Command::parts(commands).any(counts_twice),
+        _ => !command.is_read(),
     }
 }
 
@@ -75,16 +55,13 @@ impl Repeat {
 pub(super) struct Stall {
     /// How much it had sent at each of the latest ticks, since it was first pushed back.
     received: VecDeque<usize>,
-    /// The worst of the commands that it has sent. The node cannot tell where a pipeline begins.
-    repeat: Repeat,
+    /// Whether any command that it has sent would count twice. The node cannot tell where a pipeline begins.
+    is_harmful: bool,
 }
 
 impl Stall {
     pub(super) fn note(&mut self, commands: &[u8]) {
-        if self.repeat < Repeat::Differs {
-            let repeats = Command::decode_all(commands).map(|command| Repeat::of(&command));
-            self.repeat = repeats.fold(self.repeat, Repeat::max);
-        }
+        self.is_harmful = self.is_harmful || Command::decode_all(commands).any(counts_twice);
     }
 }
 
@@ -93,20 +70,22 @@ impl Connection {
         &mut self,
         io: &mut Io<'_>,
         settings: &Settings,
+        room: Room,
         bytes: &[u8],
     ) {
         if self.has_reached(Step::CutOff) {
             return;
         }
-        let is_stuck =
-            self.clog.is_some_and(|clog| clog.is_stuck(true)) || self.is_stalled(settings);
+        let is_stalled = self.is_stalled();
+        let is_stuck = is_stalled || self.clog.is_some_and(|clog| clog.is_stuck(true));
         self.fit_input(bytes.len());
         self.bytes_received = self.bytes_received.saturating_add(bytes.len());
         self.input.extend_from_slice(bytes);
         self.ending.iter_mut().for_each(|ending| ending.heard(io.host.now(), bytes.len()));
         if self.has_reached(Step::Refuse) {
             self.drop_commands();
-        } else if is_stuck && self.is_over_quota(settings) {
+        } else if (is_stuck && self.is_over_quota(settings)) || (is_stalled && room == Room::Scarce)
+        {
             self.end(Step::Refuse, Eviction::Overload, io.host.now());
         }
     }
@@ -127,23 +106,17 @@ impl Connection {
     }
 
     /// Whether its send has stood still for so long that the node must read on, with room or without.
-    fn is_stalled(&self, settings: &Settings) -> bool {
-        let Stall { received, repeat } = &self.stall;
+    fn is_stalled(&self) -> bool {
+        let Stall { received, is_harmful } = &self.stall;
         // A client whose replies hold it up is judged by how it reads those.
-        if received.len() < STALL_TICKS || self.is_clogged() {
-            return false;
-        }
-        let is_harmful = match repeat {
-            Repeat::Harmless => false,
-            // Bulk loads that share the node's memory are ordinary work.
-            Repeat::Overwrites => self.is_over_quota(settings),
-            Repeat::Differs => true,
-        };
-        is_harmful && self.bytes_received - received[0] < STALL_BYTES
+        *is_harmful
+            && !self.is_clogged()
+            && received.len() == STALL_TICKS
+            && self.bytes_received - received[0] < STALL_BYTES
     }
 
     /// To be called at each tick. Gives whether time alone may make the node read on.
-    pub(in crate::gateway) fn tick_pressure(&mut self, settings: &Settings) -> bool {
+    pub(in crate::gateway) fn tick_pressure(&mut self) -> bool {
         if !self.is_held_up() {
             self.pressure = None;
             self.stall.received.clear();
@@ -160,7 +133,7 @@ impl Connection {
             pressure.ticks = pressure.ticks.saturating_add(1);
             pressure.ticks == PROGRESS_TICKS
         });
-        is_held_for_long || (!self.reading && self.is_stalled(settings))
+        is_held_for_long || (!self.reading && self.is_stalled())
     }
 
     /// Stops reading from a client that is a whole request's worth ahead of its replies, or ahead at
@@ -182,7 +155,7 @@ impl Connection {
         let reading = !(self.is_held_up() && is_far_ahead)
             || self.has_reached(Step::Refuse)
             || self.pressure.is_some_and(|it| it.ticks >= PROGRESS_TICKS)
-            || self.is_stalled(settings)
+            || self.is_stalled()
             || self.clog.is_some_and(|clog| clog.is_stuck(is_full));
         if !reading {
             self.pressure.get_or_insert(Pressure { bytes_received, ticks: 0 });

@@ -1,5 +1,6 @@
 //! Pipelined connections that time out and move to another node.
 
+mod crawling;
 mod pipelines;
 
 use super::ClientOptions;
@@ -10,6 +11,7 @@ use crate::checks::{
 use crate::model::Command;
 use crate::record::{Details, EventTime, Record, queues_id};
 use chainkv_core::{NODES, ReadMode};
+use crawling::Intake;
 use pipelines::{Pipeline, Trickle};
 use reprise::linearizability::{OpId, Outcome};
 use reprise::plan::Violation;
@@ -64,6 +66,8 @@ struct Connection {
     /// bytes that it has sent since.
     began: (Span, usize),
     bytes: u64,
+    /// Present if those bytes are many.
+    intake: Option<Intake>,
     /// Present if those commands were sent as one.
     pipeline: Option<Pipeline>,
     /// Since when it has been owed a reply and has taken none, and the longest that it ever was.
@@ -82,6 +86,8 @@ struct Connection {
     has_had_refusal: bool,
     /// Whether it has sent commands whose replies the history has no place for.
     has_others: bool,
+    /// Whether it has sent a write with no ID.
+    has_bare_write: bool,
 }
 
 impl Connection {
@@ -104,6 +110,8 @@ pub struct Connections {
     trickles: Vec<Trickle>,
     /// The clients that have ever been among either.
     late_readers: BTreeSet<u32>,
+    /// Those that have an [`Intake`].
+    watched: BTreeSet<ConnId>,
     /// When a pipeline last had a reply, and how often none had one for longer than delays explain.
     pipeline_heard_at: Span,
     stalls: u32,
@@ -128,6 +136,7 @@ impl Connections {
             sending,
             trickles: Vec::new(),
             late_readers,
+            watched: BTreeSet::new(),
             pipeline_heard_at: Span::ZERO,
             stalls: 0,
             jobs_begun: [0; NODES],
@@ -168,11 +177,12 @@ impl Connections {
 
     fn flush(&mut self, clients: &mut dyn Clients, conn: ConnId) {
         self.buffer.chunks(WRITE_BYTES).for_each(|part| clients.write(conn, part));
-        self.note_sent(conn);
+        self.note_sent(clients, conn);
     }
 
     /// Counts the commands that have been added as sent.
-    fn note_sent(&mut self, conn: ConnId) {
+    fn note_sent(&mut self, clients: &mut dyn Clients, conn: ConnId) {
+        self.watch_if_long(clients, conn, self.buffer.len() as u64);
         self.connection(conn).bytes += self.buffer.len() as u64;
         let Connection { lane, node, bytes, .. } = *self.connection(conn);
         let route = self.routes.entry((lane.client, lane.second)).or_default();
@@ -204,6 +214,8 @@ impl Connections {
             }
             _ => false,
         };
+        let has_id = matches!(command, Command::Transfer(..) | Command::AddOnce(..));
+        self.connection(conn).has_bare_write |= !command.is_read() && !has_id;
         // No ID that is repeated is negative.
         self.single_use_id -= 1;
         if is_transaction {
@@ -277,6 +289,7 @@ impl Connections {
         if connection.answered == record.commands(conn).len() {
             (connection.began, connection.bytes) = ((now, connection.answered), 0);
             connection.waiting_since = now;
+            connection.intake = None;
         }
         conn
     }
@@ -319,6 +332,7 @@ impl Connections {
             answered: 0,
             began: (now, 0),
             bytes: 0,
+            intake: None,
             pipeline: None,
             waiting_since: now,
             unread_for: Span::ZERO,
@@ -329,6 +343,7 @@ impl Connections {
             has_had_unknown: false,
             has_had_refusal: false,
             has_others: false,
+            has_bare_write: false,
         }));
         if let Some(password) = self.options.password {
             resp::encode_text(&format!("AUTH {password}"), &mut self.buffer);
@@ -487,7 +502,7 @@ impl Connections {
             node,
             opened_at,
             unread_for,
-            pipeline_began_at: connection.began.0,
+            is_stalled: connection.has_bare_write && connection.has_crawled(world.now()),
             pipeline_bytes: connection.bytes,
             reads_late,
             was_refused,

@@ -30,6 +30,13 @@ pub(super) struct Trickle {
     half_closes: bool,
 }
 
+impl Trickle {
+    /// The bytes that it has yet to send on this connection.
+    pub(super) fn left_for(&self, conn: ConnId) -> usize {
+        if self.conn == conn { self.parts.iter().map(Vec::len).sum() } else { 0 }
+    }
+}
+
 /// A pipeline whose client has yet to read.
 pub(super) struct Sending {
     reads_after: Span,
@@ -54,7 +61,7 @@ impl Connections {
             }
             self.trickles.push(Trickle { conn, parts, half_closes });
             self.late_readers.insert(client);
-            self.note_sent(conn);
+            self.note_sent(clients, conn);
         } else {
             self.flush(clients, conn);
             if half_closes {
