@@ -89,6 +89,9 @@ impl InjectedBug for JoinLag {
     }
 
     fn send(&mut self, message: Message) -> Option<Message> {
+        if self.is_rebuilt && matches!(message, Message::SnapshotFetch { .. }) {
+            IS_REBUILDING.store(true, Relaxed);
+        }
         if let Message::Confirm { chain, .. } = &message
             && IS_REBUILDING.load(Relaxed)
         {
@@ -99,12 +102,8 @@ impl InjectedBug for JoinLag {
     }
 
     fn emit(&mut self, event: CheckEvent) -> Option<CheckEvent> {
-        match event {
-            CheckEvent::SnapshotSaved { .. } if self.is_rebuilt => {
-                IS_REBUILDING.store(true, Relaxed)
-            }
-            CheckEvent::SnapshotInstalled if self.is_rebuilt => IS_REBUILDING.store(false, Relaxed),
-            _ => {}
+        if self.is_rebuilt && matches!(event, CheckEvent::SnapshotInstalled) {
+            IS_REBUILDING.store(false, Relaxed);
         }
         Some(event)
     }
