@@ -22,3 +22,8 @@ The clean store passed 290 seeds. On 289 more, with disks of 130 to 202 KB, it m
 
 ## Cost, and what is left
 One more recovery for each node that ends a run waiting for room. A leak passes if it fills no disk, is within the spare room, or lies inside the manifest's tables.
+
+## Later: judged by the model
+Tables now count only through the most data that the model has held, so a leak inside them is no excuse. `availability` excuses a node only while it also says that it lacks room. `resource_limits_catches_a_leak_inside_the_tables` plants 120 KB of live keys that no client wrote.
+
+The stricter check found [a real bug](store-18-merges-wait-for-room-for-good.md) in a plan that had been kept as a false alarm.

@@ -24,6 +24,8 @@ pub enum CheckEvent {
     Superseded,
     /// It is about to delete its data, to make room for a snapshot.
     Outdated,
+    /// At this tick, it is waiting for room on its disk.
+    LacksRoom,
     /// `count` of a connection's commands were put in `request`, from its `offset`th command on.
     Submitted { conn: ConnId, first_command: u64, count: u32, request: RequestId, offset: u32 },
     /// It executed this many of `request`'s commands, for the first time, as the log's entry

@@ -206,6 +206,9 @@ pub trait Engine: Send {
     /// Whether merging has fallen so far behind that checkpoints should wait for it.
     fn is_behind(&self) -> bool;
 
+    /// Whether its last change left so little room that further checkpoints could take what a merge needs.
+    fn is_short_of_room(&self) -> bool;
+
     /// Does all the merging that is due, for a caller that has nothing to do meanwhile.
     fn merge_all(&mut self) -> Result<(), StorageError> {
         while let Some(merge) = self.next_merge() {

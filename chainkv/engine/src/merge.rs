@@ -63,6 +63,13 @@ impl Version {
         self.fresh.len() >= self.fresh_target() + FRESH_SLACK
     }
 
+    /// The room for one step, and for as many checkpoints as may be unmerged.
+    pub fn room_to_keep(&self) -> u64 {
+        let table_bytes = self.table_bytes(Stack::Ids).max(self.table_bytes(Stack::Data));
+        let checkpoints = (self.fresh_target() + FRESH_SLACK) as u64;
+        2 * self.ratio() * table_bytes + checkpoints * self.files.settings.checkpoint_bytes
+    }
+
     /// One job's worth of steps.
     pub fn merge(mut self) -> Result<Outcome> {
         let fresh = self.fresh.len();
@@ -70,10 +77,17 @@ impl Version {
         while budget > 0
             && let Some(source) = self.next_to_merge()?
         {
-            budget = budget.saturating_sub(match source {
-                Source::Fresh => self.merge_fresh()?,
-                Source::Table { stack, level, index } => self.merge_table(stack, level, index)?,
-            });
+            // A merge that waited for room would free none, so a step is cut to half of what there is.
+            let free = self.files.disk.free_bytes().unwrap_or(u64::MAX);
+            let bytes = match source {
+                Source::Fresh => self.merge_fresh(free / 2)?,
+                Source::Table { stack, level, index } => {
+                    self.merge_table(stack, level, index, free / 2)?
+                }
+            };
+            // Only a commit frees what the step has replaced.
+            let is_last = free.saturating_sub(bytes) < self.room_to_keep();
+            budget = if is_last { 0 } else { budget.saturating_sub(bytes) };
             self.levels.iter_mut().for_each(|levels| levels.retain(|run| !run.tables.is_empty()));
             // A step may replace what the one before it wrote.
             self.files.remove_unneeded()?;
@@ -130,8 +144,8 @@ impl Version {
     }
 
     /// Merges the oldest fresh runs into each stack's first level, or into a new one if that has grown
-    /// too large for them. Returns the bytes that it took in.
-    fn merge_fresh(&mut self) -> Result<u64> {
+    /// too large for them or for the `room`. Returns the bytes that it took in.
+    fn merge_fresh(&mut self, room: u64) -> Result<u64> {
         let table_sizes = Stack::ALL.map(|stack| self.table_bytes(stack));
         let runs = self.fresh.split_off(self.fresh.len().saturating_sub(self.ratio() as usize));
         let tables: Vec<_> = runs.iter().flat_map(|run| run.tables.clone()).collect();
@@ -141,7 +155,9 @@ impl Version {
             let (levels, table_bytes) =
                 (&mut self.levels[stack as usize], table_sizes[stack as usize]);
             let is_small = |run: &Arc<Run>| {
-                bytes_of(&run.tables[rewritten(run, &extent, table_bytes)]) <= ratio * extent.bytes
+                let lower = bytes_of(&run.tables[rewritten(run, &extent, table_bytes)]);
+                lower <= ratio * extent.bytes
+                    && (lower == 0 || bytes + extent.bytes + lower <= room)
             };
             if !levels.first().is_some_and(is_small) {
                 levels.insert(0, Arc::default());
@@ -167,14 +183,16 @@ impl Version {
     }
 
     /// Merges a table into the next level. Returns the bytes that it took in.
-    fn merge_table(&mut self, stack: Stack, level: usize, index: usize) -> Result<u64> {
+    fn merge_table(&mut self, stack: Stack, level: usize, index: usize, room: u64) -> Result<u64> {
         let [run, next] =
             [level, level + 1].map(|level| self.levels[stack as usize][level].clone());
         let (tables, table_bytes) = (&run.tables[index..=index], self.table_bytes(stack));
         let mut lower = rewritten(&next, &Extent::of(tables), table_bytes);
 
         // A sparse table may span any number of others. It is then merged a part at a time.
-        let end = lower.start + 2 * self.ratio() as usize;
+        // The first of those may be only a neighbour, so it takes two to make progress.
+        let fitting = room.saturating_sub(bytes_of(tables)) / table_bytes;
+        let end = lower.start + fitting.clamp(2, 2 * self.ratio()) as usize;
         let last_key = (end < lower.end).then(|| &next.tables[end - 1].info.last[..]);
         lower.end = lower.end.min(end);
 

@@ -20,7 +20,13 @@ pub fn open(
     origin: u64,
 ) -> Result<Box<dyn Engine>> {
     let version = Arc::new(manifest::read(Files::new(disk, *settings, origin), name)?);
-    Ok(Box::new(Tree { name: name.into(), version, proposed: None, failure: None }))
+    Ok(Box::new(Tree {
+        name: name.into(),
+        version,
+        proposed: None,
+        failure: None,
+        is_short_of_room: false,
+    }))
 }
 
 struct Tree {
@@ -31,6 +37,7 @@ struct Tree {
     /// What is taking its place. If that fails, the disk may hold either, so both stay pinned.
     proposed: Option<Version>,
     failure: Option<StorageError>,
+    is_short_of_room: bool,
 }
 
 impl Tree {
@@ -54,6 +61,8 @@ impl Tree {
         disk.rename(&draft, &self.name)?;
         disk.sync()?;
         self.version = Arc::new(self.proposed.take().expect("it was just set"));
+        let free = self.version.files.disk.free_bytes();
+        self.is_short_of_room = free.is_some_and(|free| free < self.version.room_to_keep());
         Ok(())
     }
 }
@@ -116,6 +125,10 @@ impl Engine for Tree {
 
     fn is_behind(&self) -> bool {
         self.version.is_behind()
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.is_short_of_room
     }
 
     fn rename(&mut self, name: &str) -> Result<()> {

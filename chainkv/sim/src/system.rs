@@ -302,7 +302,7 @@ impl System for ChainKv {
                 if crashed {
                     self.stats.crashed(&self.record);
                 } else {
-                    self.checks.exited(world, node);
+                    self.checks.exited(world, &self.record, node);
                 }
                 self.workload.operator.waits.heard(node, None);
                 self.checks.down(world, &self.record, node)

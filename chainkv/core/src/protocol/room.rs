@@ -6,12 +6,12 @@
 
 use super::Protocol;
 use super::catch_up::Need;
-use crate::Position;
 use crate::io::{Io, warning};
 use crate::job::{self, JobOutput};
 use crate::storage::{self, Incoming};
+use crate::{CheckEvent, Position};
 use alloc::boxed::Box;
-use reprise_host::{DiskError, Host, sometimes};
+use reprise_host::{DiskError, Host, emit, sometimes};
 
 const RETRY_TICKS: u8 = 8;
 /// How long a node with no room for a manifest listens for a chain, before the next process tries.
@@ -86,6 +86,9 @@ impl Protocol {
         if let Room::Awaited(ticks) = self.room {
             self.room = ticks.checked_sub(1).map_or(Room::Enough, Room::Awaited);
             self.catch_up.snapshot.lender_failed_for = 0;
+        }
+        if self.lacks_room() {
+            emit!(io.host, CheckEvent::LacksRoom);
         }
         if self.lacks_room() && self.log_room != LogRoom::Trying {
             self.remove_set_aside(io, None);

@@ -1,7 +1,7 @@
 //! The jobs that write checkpoints and merge them.
 //!
 //! The engine goes to one job at a time: it writes a checkpoint, commits a merge, or both. The merge
-//! itself runs beside those. If merging falls behind, the next checkpoint waits for it.
+//! itself runs beside those. If merging falls behind, or room is short, the next checkpoint waits for it.
 //! Memory then fills, and the node takes entries only as fast as merges end.
 //! A job that finds the disk full is tried again, since an exit would cost the node its vote.
 //! After a merge has met damage there are no more until it has passed or the node is rebuilt.
@@ -190,6 +190,7 @@ impl Checkpoints {
     fn advance(&mut self, host: &mut dyn Host) {
         let (Some(engine), None | Some(0)) = (&self.engine, self.rest) else { return };
         let is_behind = engine.is_behind() && !self.cannot_merge;
+        let is_short_of_room = engine.is_short_of_room();
         let room_min = (engine.is_behind() && self.cannot_merge).then_some(self.log_room);
         if matches!(self.merging, Merging::Idle)
             && !self.is_held
@@ -203,6 +204,9 @@ impl Checkpoints {
                 JobOutput::Merged(merge())
             });
         }
+        // Merges free room, so they come first while it is short, unless not even they fit.
+        let is_merging = !matches!(self.merging, Merging::Idle) && self.rest.is_none();
+        let is_behind = is_behind || (is_short_of_room && is_merging);
         sometimes!(host, is_behind && self.waiting.is_some(), "checkpoint.waits_for_merge");
         let merged = self.merging.take_uncommitted();
         if let Some((sort, summary)) = self.waiting.take_if(|_| !is_behind) {

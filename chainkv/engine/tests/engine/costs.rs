@@ -1,7 +1,7 @@
 //! What must not grow with the data, counted in disk calls and bytes.
 
 use crate::device::Device;
-use crate::model::{open, tiny};
+use crate::model::{Contents, key, open, tiny};
 use bytes::Bytes;
 use chainkv_core::Settings;
 use chainkv_core::engine::{Change, Engine, ID_KEYS};
@@ -174,4 +174,25 @@ fn long_values_are_freed_though_what_replaces_them_is_short() {
         let used = device.bytes_used() as u64;
         assert!(used < 200_000 * RECORD_BYTES * 14 / 10, "{used} bytes");
     }
+}
+
+#[test]
+fn merges_that_do_not_fit_are_made_in_smaller_steps() {
+    let settings = Settings { level_ratio: 8, table_bytes: 4 << 10, ..tiny() };
+    let (device, mut rng, mut contents) = (Device::new(), Rng::new(0), Contents::default());
+    let mut engine = open(device.clone(), settings).unwrap();
+    for round in 0..200 {
+        if round == 100 {
+            // With room to spare, each merge rewrites all of the data.
+            let capacity = device.bytes_used() * 8 / 5;
+            device.state().capacity = Some(capacity);
+        }
+        let keys = (0..if round == 0 { 20_000 } else { 25 }).map(|_| key(rng.below(800)));
+        let mut changes = Vec::from_iter(keys.map(|key| (key, Some(vec![round; 200].into()))));
+        changes.sort();
+        contents.note(&changes);
+        engine.checkpoint(changes, b"").unwrap();
+        engine.merge_all().unwrap();
+    }
+    assert!(Contents::of(&*engine.view()).unwrap() == contents);
 }

@@ -44,6 +44,8 @@ pub struct State {
     pub open_files: usize,
     pub open_files_max: usize,
     pub fault: Option<(usize, DeviceFault)>,
+    /// The most bytes that its files may take.
+    pub capacity: Option<usize>,
 }
 
 #[derive(Default)]
@@ -188,6 +190,11 @@ impl Disk for Device {
         state.find(name).map(|inode| self.handle(state, inode))
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        let capacity = self.state().capacity?;
+        Some((capacity - self.bytes_used()) as u64)
+    }
+
     fn list(&self) -> Result<Vec<String>, DiskError> {
         Ok(self.state().names.keys().cloned().collect())
     }
@@ -233,6 +240,9 @@ impl File for Handle {
     }
 
     fn write(&self, offset: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        if self.0.free_bytes().is_some_and(|free| free < bytes.len() as u64) {
+            return Err(DiskError::Full);
+        }
         let mut state = self.0.state();
         match state.next_call()? {
             Some(DeviceFault::Full) => {

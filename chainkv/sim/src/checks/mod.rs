@@ -81,6 +81,7 @@ use rebuild::Rebuilds;
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
 use reprise::{Damage, Inspector, NodeId, Service, Setup, Span};
+use room::Room;
 use service::ServiceRecord;
 use silence::Silence;
 use std::collections::BTreeMap;
@@ -129,7 +130,7 @@ pub struct Checks {
     fits_timeouts: bool,
     read_latency: Span,
     /// Each disk's capacity, if that is limited.
-    disk_bytes: Option<u64>,
+    room: Option<Room>,
     /// When a node last accepted an order to recover, unless all five have served in one chain since.
     ordered_at: Option<Span>,
     /// Whether any write has succeeded, so that first boot is over.
@@ -168,17 +169,6 @@ macro_rules! view {
 }
 use view;
 
-/// Whether the node's disk is of limited size, and smaller than the manual asks for its data.
-fn has_outgrown(
-    world: &dyn Inspector,
-    config: &Config,
-    disk_bytes: Option<u64>,
-    node: NodeId,
-) -> bool {
-    let config = Config { node, ..config.clone() };
-    disk_bytes.is_some_and(|bytes| room::check_is_needed(world, &config, bytes).is_ok())
-}
-
 impl Checks {
     pub fn new(setup: &Setup<'_>, config: &Config) -> Checks {
         let disk_bytes = Some(setup.settings["disk_bytes"]).filter(|&bytes| bytes > 0);
@@ -203,7 +193,7 @@ impl Checks {
             has_low_latency: has_low_latency(setup, &config.settings),
             fits_timeouts: excuses::fits_timeouts(setup, &config.settings),
             read_latency: Span::micros(setup.settings["read_latency_us"]),
-            disk_bytes,
+            room: disk_bytes.map(|bytes| Room::new(&config.settings, bytes)),
             ordered_at: None,
             has_served: false,
             config: config.clone(),
@@ -295,7 +285,11 @@ impl Checks {
 
     pub fn every_second(&mut self, world: &dyn Inspector, record: &Record) {
         if self.has_time_limits() && self.watches_nodes {
-            let has_outgrown = |node| has_outgrown(world, &self.config, self.disk_bytes, node);
+            let has_outgrown = |node| {
+                self.room
+                    .as_ref()
+                    .is_some_and(|room| room.is_outgrown(world, record, &self.chains, node))
+            };
             let verdict = self.availability.check(view!(self, world, record), has_outgrown);
             self.defer(world, verdict);
         }
@@ -316,8 +310,10 @@ impl Checks {
     }
 
     /// A process has ended by itself. A full disk is then one more failure, though no fault shows it.
-    pub fn exited(&mut self, world: &dyn Inspector, node: NodeId) {
-        if has_outgrown(world, &self.config, self.disk_bytes, node) {
+    pub fn exited(&mut self, world: &dyn Inspector, record: &Record, node: NodeId) {
+        let is_needed =
+            |room: &Room| room.check_is_needed(world, record, &self.chains, node).is_ok();
+        if self.room.as_ref().is_some_and(is_needed) {
             self.service.excuse_moment(world.now());
         }
     }

@@ -18,6 +18,9 @@ impl Checks {
         self.chains.emitted(world, node, event);
         match event {
             CheckEvent::ChainStarted(_) => self.service.note_members(&self.chains, world.now()),
+            CheckEvent::LacksRoom if let Some(room) = &mut self.room => {
+                room.claimed(node, world.now())
+            }
             CheckEvent::Stopping | CheckEvent::DamageFound | CheckEvent::Superseded => {
                 self.service.excuse_moment(world.now())
             }

@@ -1,7 +1,7 @@
 //! The checks at the end of a run, in the order in which their verdicts count.
 
 use super::durability::{self, Context};
-use super::{Checks, agreement, backup, files, linearizability, liveness, money, refusals, room};
+use super::{Checks, agreement, backup, files, linearizability, liveness, money, refusals};
 use crate::record::Record;
 use crate::workload::Workload;
 use chainkv_core::Config;
@@ -37,7 +37,7 @@ impl Checks {
             record,
             &self.chains,
             workload,
-            self.disk_bytes.is_some(),
+            self.room.is_some(),
         ))?;
         if let Some(rest) = workload.recovery_client.rests_from().filter(|_| self.watches_nodes) {
             world.reported(self.efficiency.check(record, &self.chains, rest))?;
@@ -62,14 +62,13 @@ impl Checks {
         let rest = workload.recovery_client.rests_from();
         let is_at_rest = rest.is_some() && self.has_low_latency;
         // Once the store has recovered, the operator's news of the disks may be old.
-        if let Some((disk_bytes, _)) = self.disk_bytes.zip(workload.recovery_client.unmet()) {
-            for node in workload.operator.full_disks() {
-                let config = Config { node, ..self.config.clone() };
-                self.defer(world, room::check_is_needed(world, &config, disk_bytes));
-            }
+        if let Some((room, _)) = self.room.as_ref().zip(workload.recovery_client.unmet()) {
+            let check = |node| room.check_is_needed(world, record, &self.chains, node);
+            let verdict = workload.operator.full_disks().try_for_each(check);
+            self.defer(world, verdict);
         }
         // On a small disk, a checkpoint may not fit.
-        let has_room = self.disk_bytes.is_none();
+        let has_room = self.room.is_none();
         for (node, disk) in disks.iter().filter(|_| is_at_rest && has_room) {
             self.defer(world, self.files.check_at_rest(*node, disk));
         }

@@ -5,7 +5,9 @@ use super::{fires, quiet, with};
 use crate::injected_bug::InjectedBug;
 use crate::plan;
 use chainkv_core::CheckEvent;
+use chainkv_core::engine::RESERVED_KEYS;
 use chainkv_sim::ChainKv;
+use reprise::NodeId;
 use reprise::plan::Seed;
 use reprise::{Disk, File, Profile, expand};
 use serde_json::json;
@@ -130,4 +132,31 @@ fn resource_limits_catches_a_leak_that_fills_a_small_disk() {
     // Whether `liveness` fails too depends on which disks fill first.
     plan.report.properties = vec!["resource_limits".into()];
     fires::<LeaksSpace>(&plan, "resource_limits", "a disk is full though the data fits");
+}
+
+/// Every table is one that the manifest names, and every key in those is live.
+#[test]
+fn resource_limits_catches_a_leak_inside_the_tables() {
+    #[derive(Default)]
+    struct LeaksKeys;
+    impl InjectedBug for LeaksKeys {
+        fn edit_disk(_: NodeId, disk: Arc<dyn Disk>) {
+            let mut engine = chainkv_engine::open(disk, "state", &Default::default(), 7).unwrap();
+            let summary = engine.view().summary().to_vec();
+            for number in (0..3).filter(|_| !summary.is_empty()) {
+                let key = |nth| [RESERVED_KEYS.start, b"leak", &[number, nth]].concat().into();
+                let leaked = (0..80).map(|nth| (key(nth), Some(vec![0; 500].into())));
+                engine.checkpoint(leaked.collect(), &summary).unwrap();
+            }
+        }
+    }
+    let profile = include_str!("../../../profiles/small-disks.toml");
+    let plan = expand::<ChainKv>(&Profile::parse::<ChainKv>(profile).unwrap(), Seed(0));
+    let sizes = [("disk_bytes", 260_000), ("checkpoint_bytes", 1_024), ("table_bytes", 2_048)];
+    let mut plan = with(plan, &sizes);
+    let restart = json!([{ "at": "4s", "lasts": "1s", "target": "all", "do": "crash" }]);
+    plan.faults = crate::plan(restart).faults;
+    assert_eq!(crate::run::<ChainKv>(&plan).violation, None);
+    plan.report.properties = vec!["resource_limits".into()];
+    fires::<LeaksKeys>(&plan, "resource_limits", "a disk is full though the data fits");
 }
