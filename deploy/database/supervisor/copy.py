@@ -109,7 +109,7 @@ def create(settings):
     run("postgres", "--single", "-D", new, "-c", "exit_on_error=on", "postgres", script=f"""
         ALTER ROLE postgres PASSWORD {quoted(settings.admin_password)}
         CREATE ROLE replicator LOGIN REPLICATION PASSWORD {quoted(settings.admin_password)}
-        CREATE ROLE farm LOGIN PASSWORD {quoted(settings.farm_password)}
+        CREATE ROLE farm LOGIN PASSWORD {quoted(settings.farm_password)} IN ROLE pg_read_all_stats
         CREATE DATABASE farm OWNER farm
     """)
     (new / GENERATION).write_text("0")

@@ -159,9 +159,12 @@ class Incarnation:
         """Leaves things to Patroni, until it ends or hangs, or its copy cannot follow the primary."""
         self.patroni = patroni.start(self.settings, self.api)
         watch = Watch()
+        has_granted = False
         while self.patroni.poll() is None:
             if leadership := self.tick():
                 self.become("serving")
+                if leadership.leader == self.settings.me and not has_granted:
+                    has_granted = patroni.grant_statistics(self.settings)
             observation = self.look(leadership)
             if restart_reason := watch.restart_reason(time.monotonic(), observation):
                 logging.warning(restart_reason)

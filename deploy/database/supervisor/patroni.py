@@ -12,6 +12,7 @@ from pathlib import Path
 import yaml
 
 from . import certificate, child, web
+from .settings import Settings
 
 COMMON = (Path(__file__).parent.parent / "patroni.yml").read_text()
 # What anyone may read, through the member. Nothing else of Patroni's API is reachable.
@@ -82,6 +83,21 @@ def is_responsive(settings, api):
     ask = [settings.programs / "pg_isready", "-q", "-h", me.host, "-p", str(me.port), "-U", "postgres"]
     accepts_or_refuses = subprocess.run(ask).returncode in (0, 1)
     return accepts_or_refuses and web.fetch(api, "/liveness") is not None
+
+
+def grant_statistics(settings: Settings) -> bool:
+    """An earlier version made the farm's role without this. Says whether the role has it now."""
+    me = settings.me
+    trust = certificate.postgres_client(settings.directory)
+    environment = {"PGPASSWORD": settings.admin_password, "PGCONNECT_TIMEOUT": "2",
+                   "PGSSLMODE": trust["sslmode"], "PGSSLROOTCERT": trust["sslrootcert"],
+                   # There may be no standby yet. The next primary does this again.
+                   "PGOPTIONS": "-c synchronous_commit=local -c client_min_messages=error"}
+    command = [settings.programs / "psql", "-qXw", "-h", me.host, "-p", str(me.port), "-U", "postgres",
+               "-c", "GRANT pg_read_all_stats TO farm"]
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        return subprocess.run(command, env=environment, timeout=3).returncode == 0
+    return False
 
 
 def log_end(primary):

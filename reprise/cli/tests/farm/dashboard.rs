@@ -245,6 +245,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         leaving: false,
         holding,
         waiting: Vec::new(),
+        marks: Vec::new(),
         failures,
         builds,
         pieces,

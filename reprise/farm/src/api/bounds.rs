@@ -2,7 +2,7 @@
 //! trusted.
 
 use crate::api::{
-    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, NewToken, Piece, Source,
+    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece, Source,
     Submission,
 };
 use reprise_campaign::guided::failure_id;
@@ -219,6 +219,7 @@ impl Exchange {
             "`holding` may have at most 8192 leases",
         )?;
         require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
+        require(self.marks.len() <= MARKS_MAX, "`marks` may have at most 256")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
         require(self.corpora.len() <= 16, "`corpora` may have at most 16")?;
         self.corpora.keys().try_for_each(|corpus| name("corpora", corpus))?;
@@ -236,6 +237,7 @@ impl Piece {
     pub fn check(&self) -> Result<(), String> {
         check_results(&self.batch)?;
         check_tally(&self.batch.tally)?;
+        within(16 << 10, "a lease's terms", &self.terms)?;
         self.corpus.iter().try_for_each(CorpusPart::check)?;
         require(self.batch.analyses.len() <= 1, "a piece may have one examination")?;
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;

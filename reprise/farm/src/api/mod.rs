@@ -10,6 +10,8 @@
 //! | `GET /v1/builds/ID` | any | | its [`ChunkHash`]es |
 //! | `POST /v1/chunks` | user | a few chunks, each in zstd | |
 //! | `GET /v1/chunks/HASH` | any | | the chunk, in zstd |
+//! | `PUT /v1/missing-builds/ID` | worker | as for `builds`, if a campaign's failures lack it | |
+//! | `POST /v1/missing-builds/ID/chunks` | worker | as for `chunks`, likewise | |
 //! | `POST /v1/campaigns` | user | [`Submission`] | [`Status`] |
 //! | `GET /v1/campaigns` | user | | [`Status`]es |
 //! | `GET /v1/campaigns/ID` | user | | [`Status`] |
@@ -50,6 +52,7 @@ mod compared;
 mod failure_name;
 mod lines;
 mod loan;
+mod mark;
 mod names;
 mod network;
 mod overview;
@@ -80,6 +83,8 @@ pub use loan::LoanTerms;
 pub(crate) use loan::{
     LOAN_BEAT, LentRun, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order,
 };
+pub(crate) use mark::MARKS_MAX;
+pub use mark::{Acknowledgement, LeaseTerms, Mark};
 pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;

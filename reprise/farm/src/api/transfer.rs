@@ -24,17 +24,33 @@ impl Client {
     }
 
     /// Gives the farm those chunks of an executable that it lacks. Also says how many bytes that took.
-    pub fn upload_from(&self, mut executable: impl Read + Seek) -> Result<(BuildId, u64), Error> {
+    pub fn upload_from(&self, executable: impl Read + Seek) -> Result<(BuildId, u64), Error> {
+        self.upload_to(executable, |id| [format!("/builds/{id}"), "/chunks".into()])
+    }
+
+    /// The same with a worker's token, for a build that an acknowledgement has called missing.
+    pub fn upload_missing(&self, executable: impl Read + Seek) -> Result<(), Error> {
+        let paths = |id: &_| ["", "/chunks"].map(|end| format!("/missing-builds/{id}{end}"));
+        self.upload_to(executable, paths).map(drop)
+    }
+
+    /// `paths` says where the list of a build's chunks goes, and where the chunks do.
+    fn upload_to(
+        &self,
+        mut executable: impl Read + Seek,
+        paths: fn(&BuildId) -> [String; 2],
+    ) -> Result<(BuildId, u64), Error> {
         if executable.seek(SeekFrom::End(0)).map_err(unreadable)? > BUILD_BYTES_MAX {
             return Err(Error::Setup("a farm takes builds of up to 4 GiB".into()));
         }
         let (id, chunks) = survey(&mut executable).map_err(unreadable)?;
         let hashes = Vec::from_iter(chunks.iter().map(|(hash, ..)| hash));
         let list = serde_json::to_vec(&hashes).expect("hashes are plain data");
+        let [list_path, chunks_path] = paths(&id);
         let mut sent = 0;
         for _ in 0..=ROUNDS_MAX {
             let load = Load::Chunks(hashes.len() as u32);
-            let answer = self.0.send(Method::PUT, &format!("/builds/{id}"), &list, load)?;
+            let answer = self.0.send(Method::PUT, &list_path, &list, load)?;
             let mut lacking: HashSet<ChunkHash> = super::client::parse(&answer)?;
             if lacking.is_empty() {
                 return Ok((id, sent));
@@ -50,7 +66,7 @@ impl Client {
                 let contents = contents.map_err(unreadable)?;
                 let sizes = side_by_side(contents.chunks(CHUNKS_AT_ONCE), |contents| {
                     let body = Vec::from_iter(contents.iter().map(|it| chunk::pack(it))).concat();
-                    self.0.send(Method::POST, "/chunks", &body, Load::Bulk).map(|_| body.len())
+                    self.0.send(Method::POST, &chunks_path, &body, Load::Bulk).map(|_| body.len())
                 })?;
                 sent += sizes.iter().sum::<usize>() as u64;
             }

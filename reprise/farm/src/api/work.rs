@@ -8,7 +8,10 @@
 //! asks for more work. It makes one at a time: when [`ExchangeReply::again_in`] has passed, or
 //! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
-use crate::api::{Comparison, FailureName, FarmId, Key, LeaseId, Presence, Version};
+use crate::api::{
+    Acknowledgement, Comparison, FailureName, FarmId, Key, LeaseId, LeaseTerms, Mark, Presence,
+    Version,
+};
 use reprise_campaign::guided::Entry;
 use reprise_campaign::recheck::RecordedFailures;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, SeedRange};
@@ -55,6 +58,9 @@ pub struct Exchange {
     /// Failures that it has seen, and that are not in `pieces`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub failures: Vec<FailureName>,
+    /// The marks of the acknowledged failures that it still keeps.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub marks: Vec<Mark>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
     /// The corpora that it is using, and [until when](News::until) it has their additions.
@@ -79,6 +85,7 @@ impl Exchange {
             holding,
             waiting: Vec::new(),
             failures,
+            marks: Vec::new(),
             builds,
             corpora,
             pieces,
@@ -105,7 +112,8 @@ impl Exchange {
 }
 
 /// The answer to an [`Exchange`]. All of its pieces are durably recorded, apart from those of the
-/// [unrecorded](ExchangeReply::unrecorded) leases.
+/// [unrecorded](ExchangeReply::unrecorded) leases, unless a mark is
+/// [forgotten](ExchangeReply::forgotten).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ExchangeReply {
     /// The coordinator's.
@@ -121,11 +129,29 @@ pub struct ExchangeReply {
     /// worker's. Keep those pieces.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unrecorded: Vec<LeaseId>,
+    /// One for each lease whose failures are recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub acknowledgements: Vec<Acknowledgement>,
+    /// The exchange's marks that the database lacks. Send their failures again. If there are any,
+    /// nothing else has been done, so that no lease ends before those failures have been named.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forgotten: Vec<Mark>,
+    /// A mark to show from now on, in place of all the exchange's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<Mark>,
     /// What the exchange's corpora lack.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub news: Vec<News>,
     /// When to make the next exchange, at the latest.
     pub again_in: Duration,
+}
+
+impl ExchangeReply {
+    /// That of a lease, if all the failures that the exchange has carried for it are on record.
+    pub fn acknowledgement(&self, lease: LeaseId) -> Option<&Acknowledgement> {
+        let found = self.acknowledgements.iter().find(|acknowledged| acknowledged.lease == lease);
+        found.filter(|_| !self.unrecorded.contains(&lease))
+    }
 }
 
 /// A lease: work for one core.
@@ -135,6 +161,8 @@ pub struct Assignment {
     pub lease: LeaseId,
     /// Whose work it is.
     pub campaign: FarmId,
+    /// What its failures are to carry.
+    pub terms: LeaseTerms,
     /// The build to run.
     pub build_id: BuildId,
     /// What gives seeds their meaning. Its limits are for the coordinator to mind.
@@ -283,6 +311,9 @@ impl Task {
 pub struct Piece {
     /// The lease.
     pub lease: LeaseId,
+    /// The lease's, if the piece has a failure. A spool of an earlier version has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub terms: Option<LeaseTerms>,
     /// Random, so that the cost of a piece with no seeds is counted only once.
     pub id: u32,
     /// The results. Its seeds are one range. Its tally has their CPU time, or the
@@ -341,6 +372,7 @@ impl Piece {
             Default::default();
         Piece {
             lease,
+            terms: None,
             id: fastrand::u32(..),
             batch,
             plans,

@@ -97,6 +97,17 @@ impl Database {
         })
     }
 
+    /// The user for whom a worker may upload a build. A campaign of theirs has failures of it.
+    pub fn owner_of_failing(&self, id: &BuildId) -> Result<String, Error> {
+        let query = "SELECT owner FROM campaigns WHERE build = $1 AND (
+                         EXISTS (SELECT 1 FROM failures WHERE campaign = campaigns.id)
+                         OR EXISTS (SELECT 1 FROM rechecks WHERE campaign = campaigns.id)
+                         OR EXISTS (SELECT 1 FROM confirmations WHERE campaign = campaigns.id))
+                     ORDER BY id DESC LIMIT 1";
+        let owner = self.pool.ask(|sql| sql.maybe(query, values![id.as_str()]))?;
+        owner.ok_or_else(|| Error::Forbidden("a worker may upload only a failure's build".into()))
+    }
+
     /// A build's compressed size, if it is here. Asking counts as a use.
     pub fn build_size(&self, id: &BuildId) -> Result<Option<u64>, Error> {
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";

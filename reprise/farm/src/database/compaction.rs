@@ -32,6 +32,7 @@ impl Database {
             let (sql, now) = (&mut *tx.sql, tx.now);
             sql.change("DELETE FROM workers WHERE seen < $1", values![now - KEEP_WORKERS]);
             sql.change("DELETE FROM throughput WHERE start < $1", values![now - KEEP_THROUGHPUT]);
+            tx.delete_old_marks();
             quota::collect_expired(tx, &self.settings)?;
             Ok(Some(tx.sql.later::<(FarmId, Json<Progress>)>(read::OPEN_CAMPAIGNS, values![])))
         })?;

@@ -1,14 +1,14 @@
 //! Serves many workers' exchanges together, in three steps. Each step may be repeated without harm.
 //!
-//! 1. Note that the workers are alive, and find which campaigns they speak of.
+//! 1. Note that the workers are alive, check their marks, and find which campaigns they speak of.
 //! 2. Record their results and renew their leases, under those campaigns' locks.
 //! 3. Choose new work from a snapshot, and lease it under the locks of the chosen campaigns.
 
 use crate::api::{Exchange, ExchangeReply, FarmId, LeaseId, Piece, digest};
 use crate::database::schedule::{Choice, Order, Scheduler};
-use crate::database::sql::{Sql, values};
+use crate::database::sql::{Later, Sql, values};
 use crate::database::state::{Lease, Worker, millis, span};
-use crate::database::{Database, Error};
+use crate::database::{Database, Error, marks};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
@@ -112,9 +112,11 @@ impl Database {
             ];
             let leases =
                 leases.map(|(query, ids)| sql.later::<(i64, _, _, bool)>(query, values![ids]));
-            (sql.later(workers, values![ids.clone()]), leases)
+            let marks = marks::ask(sql, exchanges.iter().flat_map(|it| &it.marks));
+            (sql.later(workers, values![ids.clone()]), leases, marks)
         };
-        self.transaction_with_queries(Some(&[]), ask, |tx, (workers, leases)| {
+        self.transaction_with_queries(Some(&[]), ask, |tx, (workers, leases, marks)| {
+            let marks = BTreeSet::from_iter(marks.map_or(Ok(Vec::new()), Later::rows)?);
             let worker = |(id, seen, name, machine, cores, trouble)| {
                 (id, Worker { id, seen, name, machine, cores, trouble, seeds_checked: 0 })
             };
@@ -148,19 +150,18 @@ impl Database {
                     *known = worker.clone();
                     changed.insert(id);
                 }
-                let reported = BTreeSet::from_iter(reported(exchange));
-                let concerns = own.iter();
-                let concerns = concerns.filter(|(id, _, is_awaited)| *is_awaited || reported.contains(id));
+                let reply = ExchangeReply { again_in, ..tx.answer_marks(&exchange.marks, &marks) };
+                let is_served = reply.forgotten.is_empty();
                 calls.push(Call {
                     exchange,
                     worker,
-                    concerns: concerns.map(|&(lease, campaign, _)| (lease, campaign)).collect(),
+                    concerns: if is_served { concerns(exchange, own) } else { Vec::new() },
                     open: BTreeMap::new(),
-                    want: exchange.want,
+                    want: if is_served { exchange.want } else { 0 },
                     may_make_way: exchange.want == 0 && !leaving && tx.cores() <= SMALL_FARM_CORES,
                     is_awaited: false,
                     bytes: 0,
-                    reply: ExchangeReply { again_in, ..ExchangeReply::default() },
+                    reply,
                 });
             }
             tx.sql.insert(
@@ -198,8 +199,14 @@ impl Database {
             calls[place].is_awaited |= receipt.is_awaited;
             calls[place].open.extend(receipt.open);
             calls[place].reply.drain.extend(receipt.drain);
+            calls[place].reply.acknowledgements.extend(receipt.acknowledgements);
         }
         for (place, Call { exchange, open, reply, .. }) in calls.iter_mut().enumerate() {
+            if !reply.forgotten.is_empty() {
+                let worker = &exchange.name;
+                tracing::warn!(worker, "the database may have lost failures; they are sent again");
+                continue;
+            }
             reply.withdrawn.extend(exchange.holding.iter().filter(|id| !open.contains_key(id)));
             for (number, piece) in exchange.pieces.iter().enumerate() {
                 if piece.has_failure() && !recorded.contains(&(place, number)) {
@@ -265,6 +272,17 @@ impl Database {
         }
         Ok(())
     }
+}
+
+/// The leases that an exchange bears on, and their campaigns. `own` has those of its worker's that are on
+/// record, with whether each is awaited. A failure says which campaign any other was of.
+fn concerns(exchange: &Exchange, own: &[(LeaseId, FarmId, bool)]) -> Vec<(LeaseId, FarmId)> {
+    let reported = BTreeSet::from_iter(reported(exchange));
+    let known = own.iter().filter(|(id, _, is_awaited)| *is_awaited || reported.contains(id));
+    let claimed = exchange.pieces.iter().filter_map(|it| Some((it.lease, it.terms.as_ref()?.campaign)));
+    // What is on record comes last, and so counts.
+    let all = claimed.chain(known.map(|&(lease, campaign, _)| (lease, campaign)));
+    BTreeMap::from_iter(all).into_iter().collect()
 }
 
 /// The leases of which an exchange has results, or names failures.

@@ -18,6 +18,7 @@ mod exchange;
 mod grouper;
 mod lines;
 mod location;
+mod marks;
 mod quota;
 mod read;
 mod schedule;
@@ -75,8 +76,6 @@ impl Database {
             }
             let layout: i64 = sql.one("SELECT layout FROM farm", values![])?;
             if layout == LAYOUT || upgrade::from_layout(sql, layout)? {
-                let Json::<Farm>(farm) = sql.one("SELECT state FROM farm", values![])?;
-                pool.recall_proxies(&farm.proxies);
                 return Ok(());
             }
             Err(Error::Setup(format!(

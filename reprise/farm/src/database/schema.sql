@@ -124,6 +124,11 @@ CREATE TABLE workers (
     trouble TEXT NOT NULL
 );
 
+-- A row for each transaction of the last hour that acknowledged failures, or replaced a worker's marks.
+CREATE TABLE marks (
+    id BIGINT PRIMARY KEY
+);
+
 -- Only open leases have a row, and no number is used twice.
 CREATE TABLE leases (
     id       BIGINT PRIMARY KEY,

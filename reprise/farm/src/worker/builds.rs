@@ -3,11 +3,12 @@
 //! Nothing on the disk is synced, since it is verified whenever it is read.
 
 use crate::api::{ChunkHash, Client, Error, assemble};
+use crate::worker::spool::Spool;
 use reprise_driver::runner::BuildId;
 use rustix::fs::{MemfdFlags, memfd_create};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{self, File, Permissions};
-use std::io;
+use std::io::{self, Seek};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -65,6 +66,8 @@ pub struct Builds {
     /// The list of each build's chunks, by its ID.
     lists: Cache,
     chunks: Cache,
+    /// The builds of its failures stay, since the farm may have deleted them by the time that it hears.
+    spool: Arc<Spool>,
     in_use: Mutex<BTreeMap<BuildId, Slot>>,
     /// A download may outlast the lease that asked for it, and must not be in vain.
     kept: Mutex<VecDeque<Arc<Executable>>>,
@@ -78,12 +81,14 @@ struct Fetch {
 }
 
 impl Builds {
-    pub fn new(farm: Client, mirror: Option<Client>, work_dir: &Path) -> Builds {
+    pub fn new(farm: Client, mirror: Option<Client>, work_dir: &Path, spool: Arc<Spool>) -> Builds {
+        let [lists, chunks] = caches(work_dir);
         Builds {
             farm: farm.with_timeout(FARM_TIMEOUT),
             mirror: mirror.map(|it| it.with_timeout(MIRROR_TIMEOUT)),
-            lists: Cache(work_dir.join("builds")),
-            chunks: Cache(work_dir.join("chunks")),
+            lists,
+            chunks,
+            spool,
             in_use: Mutex::default(),
             kept: Mutex::default(),
         }
@@ -122,8 +127,7 @@ impl Builds {
     }
 
     fn load(&self, id: &BuildId, from: &Client) -> Result<Arc<Executable>, Error> {
-        let list = self.lists.read(id.as_str());
-        let list = list.and_then(|it| serde_json::from_slice::<Vec<ChunkHash>>(&it).ok());
+        let list = self.lists.chunks_of(id);
         // That list may be damaged.
         if let Some(Ok(executable)) = list.map(|list| self.put_together(id, &list, from)) {
             return Ok(executable);
@@ -146,11 +150,12 @@ impl Builds {
 
         let text = serde_json::to_vec(list).expect("hashes are plain data");
         let is_cached = self.lists.write(id.as_str(), &text) && !fetch.is_uncached.into_inner();
+        let needed = self.needed_files();
         if let bytes @ 1.. = fetch.bytes.into_inner() {
             tracing::info!(build = id.short(), bytes, "fetched a build");
-            self.chunks.trim(usize::MAX, CACHED_BYTES_MAX);
+            self.chunks.trim(usize::MAX, CACHED_BYTES_MAX, &needed);
         }
-        self.lists.trim(CACHED_BUILDS_MAX, CACHED_BYTES_MAX / 16);
+        self.lists.trim(CACHED_BUILDS_MAX, CACHED_BYTES_MAX / 16, &needed);
         if !is_cached {
             tracing::warn!(build = id.short(), "cannot cache a build");
         }
@@ -162,9 +167,20 @@ impl Builds {
         Ok(executable)
     }
 
+    /// The lists and chunks of the builds that the spool's failures are of.
+    fn needed_files(&self) -> BTreeSet<PathBuf> {
+        let mut files = BTreeSet::new();
+        for build in self.spool.builds() {
+            let chunks = self.lists.chunks_of(&build).unwrap_or_default();
+            files.extend(chunks.iter().map(|hash| self.chunks.0.join(hash.to_string())));
+            files.insert(self.lists.0.join(build.as_str()));
+        }
+        files
+    }
+
     fn contents(&self, hash: ChunkHash, from: &Client, fetch: &Fetch) -> Result<Vec<u8>, Error> {
         let name = hash.to_string();
-        if let Some(contents) = self.chunks.read(&name).and_then(|packed| hash.unpack(&packed)) {
+        if let Some(contents) = self.chunks.contents_of(hash) {
             return Ok(contents);
         }
         let (packed, contents) = from.chunk(hash)?;
@@ -172,6 +188,20 @@ impl Builds {
         fetch.is_uncached.fetch_or(!self.chunks.write(&name, &packed), Relaxed);
         Ok(contents)
     }
+}
+
+/// A build, if the cache in a worker's folder has all of it.
+pub fn from_cache(work_dir: &Path, id: &BuildId) -> Option<File> {
+    let [lists, chunks] = caches(work_dir);
+    let mut file = chunks.runnable_file().or_else(|| file_in_memory("reprise-build").ok())?;
+    let contents = |hash| chunks.contents_of(hash).ok_or(Error::Setup("it is not cached".into()));
+    assemble(id, &lists.chunks_of(id)?, contents, &file).ok()?;
+    file.rewind().ok().map(|()| file)
+}
+
+/// That of lists, and that of chunks.
+fn caches(work_dir: &Path) -> [Cache; 2] {
+    ["builds", "chunks"].map(|name| Cache(work_dir.join(name)))
 }
 
 /// A folder whose files may be lost or damaged.
@@ -182,6 +212,14 @@ impl Cache {
         let path = self.0.join(name);
         File::open(&path).ok()?.set_modified(SystemTime::now()).ok();
         fs::read(path).ok()
+    }
+
+    fn chunks_of(&self, id: &BuildId) -> Option<Vec<ChunkHash>> {
+        serde_json::from_slice(&self.read(id.as_str())?).ok()
+    }
+
+    fn contents_of(&self, hash: ChunkHash) -> Option<Vec<u8>> {
+        hash.unpack(&self.read(&hash.to_string())?)
     }
 
     /// Says whether it could.
@@ -199,12 +237,12 @@ impl Cache {
         tempfile::tempfile_in(&self.0).ok().filter(|_| may_run)
     }
 
-    /// Deletes those that were used longest ago.
-    fn trim(&self, files_max: usize, bytes_max: u64) {
+    /// Deletes those that were used longest ago, unless they are `needed`.
+    fn trim(&self, files_max: usize, bytes_max: u64, needed: &BTreeSet<PathBuf>) {
         let mut bytes = 0;
         for (place, (path, size)) in self.files().into_iter().enumerate() {
             bytes += size;
-            if bytes > bytes_max || place >= files_max {
+            if (bytes > bytes_max || place >= files_max) && !needed.contains(&path) {
                 let _ = fs::remove_file(path);
             }
         }
@@ -223,7 +261,32 @@ impl Cache {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::fixtures::{TestDatabase, serve};
+    use crate::api::{Key, LeaseId, Piece};
+    use crate::fixtures::{TestDatabase, fake, serve};
+
+    fn builds_in(work_dir: &Path, farm: Client) -> Builds {
+        Builds::new(farm, None, work_dir, Arc::new(Spool::new(work_dir, Key::random())))
+    }
+
+    #[test]
+    fn the_build_of_a_spooled_failure_outlasts_any_number_of_others() {
+        let (database, work_dir) = (TestDatabase::sqlite(), tempfile::tempdir().unwrap());
+        let (_coordinator, client) = serve(&database);
+        let builds = builds_in(work_dir.path(), client.clone());
+        let [failing, passing] = [b"failing", b"passing"].map(|it| client.upload(it).unwrap());
+        let mut assignment = fake::assignment(LeaseId(1));
+        assignment.terms.build = failing.clone();
+        let piece = Piece { terms: Some(assignment.terms), ..Piece::new(assignment.lease) };
+        builds.spool.keep(piece, &assignment.goal);
+        for build in [&failing, &passing] {
+            builds.get(build).unwrap();
+        }
+        for cache in [&builds.lists, &builds.chunks] {
+            cache.trim(0, 0, &builds.needed_files());
+        }
+        let is_cached = |build| from_cache(work_dir.path(), build).is_some();
+        assert_eq!([&failing, &passing].map(is_cached), [true, false]);
+    }
 
     #[test]
     fn the_cache_drops_what_was_used_longest_ago() {
@@ -236,9 +299,9 @@ mod tests {
         }
         cache.read("3").unwrap();
         let left = || Vec::from_iter(cache.files().into_iter().map(|it| it.0));
-        cache.trim(3, 100);
+        cache.trim(3, 100, &BTreeSet::new());
         assert_eq!(left(), ["3", "0", "1"].map(|name| cache.0.join(name)));
-        cache.trim(3, 15);
+        cache.trim(3, 15, &BTreeSet::new());
         assert_eq!(left(), [cache.0.join("3")]);
     }
 
@@ -247,7 +310,7 @@ mod tests {
         let (database, work_dir) = (TestDatabase::sqlite(), tempfile::tempdir().unwrap());
         let (_coordinator, client) = serve(&database);
         let (builds, mut random) =
-            (Builds::new(client.clone(), None, work_dir.path()), fastrand::Rng::with_seed(1));
+            (builds_in(work_dir.path(), client.clone()), fastrand::Rng::with_seed(1));
         let mut executable = Vec::from_iter((0..8 << 20).map(|_| random.u8(..)));
         let cached = || builds.chunks.files().iter().map(|it| it.1).sum::<u64>();
         builds.get(&client.upload(&executable).unwrap()).unwrap();
@@ -272,7 +335,7 @@ mod tests {
         let database = TestDatabase::sqlite();
         let (coordinator, client) = serve(&database);
         let id = client.upload(b"slow to come").unwrap();
-        let builds = Builds::new(client, None, Path::new("/dev/null"));
+        let builds = builds_in(Path::new("/dev/null"), client);
         builds.get(&id).unwrap();
         coordinator.stop().unwrap();
         builds.get(&id).unwrap();

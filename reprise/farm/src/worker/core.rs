@@ -20,6 +20,8 @@ const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const IDLE_MAX: Duration = Duration::from_secs(1);
 /// What earlier builds can make a core hold, as the plans of one task's seeds.
 const EXPANDED_BYTES_MAX: usize = 256 << 20;
+/// What a lease's terms take to send, apart from its job.
+const TERMS_BYTES: usize = 256;
 
 pub struct Core {
     pub client: Client,
@@ -145,7 +147,7 @@ impl Core {
         self.expand_seeds(&mut assignment)?;
         let (IdleExecutor { mut executor, mut pieces, build_id, executable }, id) =
             (idle, assignment.lease);
-        let goal = assignment.goal.clone();
+        let (goal, terms) = (assignment.goal.clone(), assignment.terms.clone());
         let (equipment, _other_executable) = self.equip(&assignment)?;
         let corpus = assignment.search.corpus.as_ref().and_then(|name| self.corpora.get(name));
         let equipment = Equipment { corpus: corpus.as_ref().map(|it| it.path()), ..equipment };
@@ -159,7 +161,9 @@ impl Core {
         while let Some(mut sized) = pieces.next() {
             *kills = 0;
             let end = sized.piece.end.clone();
+            sized.piece.terms = sized.piece.has_failure().then(|| terms.clone());
             if sized.piece.has_failure() {
+                sized.bytes += TERMS_BYTES + terms.job.len();
                 sized.files.push(self.spool.keep(sized.piece.clone(), &goal));
             }
             let mut loose = sized.files.clone();

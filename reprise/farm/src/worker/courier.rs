@@ -1,12 +1,14 @@
 //! The thread that delivers the failures which no lease of this process has: those of dead workers,
-//! and those that the uploader has set aside.
+//! those that the uploader has set aside, and those that the database has lost.
 //!
 //! One that the farm will not take stays in the spool, and is tried again less and less often.
 
-use crate::api::{Client, Error, Exchange, Key};
+use crate::api::{Client, Error, Exchange, ExchangeReply, Key, Mark, Piece};
+use crate::worker::builds;
 use crate::worker::spool::{Entry, Spool};
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use reprise_driver::runner::BuildId;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -24,8 +26,10 @@ pub struct Courier {
     predecessor: Option<Key>,
     /// When each file that has been tried is next due.
     due: BTreeMap<PathBuf, Instant>,
-    /// How long each that has been refused last had to wait.
-    refused: BTreeMap<PathBuf, Duration>,
+    /// How long each that was not taken last had to wait.
+    waits: BTreeMap<PathBuf, Duration>,
+    /// Those that were in a request which was refused.
+    refused: BTreeSet<PathBuf>,
 }
 
 impl Courier {
@@ -35,8 +39,8 @@ impl Courier {
         spool: Arc<Spool>,
         predecessor: Option<Key>,
     ) -> Courier {
-        let (due, refused) = Default::default();
-        Courier { client, identity, spool, predecessor, due, refused }
+        let (due, waits, refused) = Default::default();
+        Courier { client, identity, spool, predecessor, due, waits, refused }
     }
 
     pub fn work(&mut self) -> ! {
@@ -49,13 +53,16 @@ impl Courier {
             }
             self.spool.sync(&files);
             match self.deliver(&entries) {
-                Ok(()) => self.forget(&files, &entries[0].contents.key),
+                Ok(replies) => self.settle(files, &entries, &replies),
                 // The uploader tells of an outage. Only these may be blocked, so others go first.
                 Err(Error::Unreachable(_)) => {
                     self.due.extend(files.into_iter().map(|it| (it, Instant::now() + BACKOFF_MIN)));
                     std::thread::sleep(TICK);
                 }
-                Err(error) => files.into_iter().for_each(|file| self.keep(file, &error)),
+                Err(error) => {
+                    self.refused.extend(files.clone());
+                    files.into_iter().for_each(|file| self.keep(file, &error.to_string()));
+                }
             }
         }
     }
@@ -81,45 +88,90 @@ impl Courier {
             bytes += entry.bytes;
             bytes <= LOAD_BYTES_MAX
                 && entry.contents.key == first.1.contents.key
-                && [file, first.0].iter().all(|it| !self.refused.contains_key(*it))
+                && [file, first.0].iter().all(|it| !self.refused.contains(*it))
         });
         [first].into_iter().chain(others).map(|(file, it)| (file.clone(), it.clone())).collect()
     }
 
-    fn deliver(&self, entries: &[Entry]) -> Result<(), Error> {
+    fn deliver(&self, entries: &[Entry]) -> Result<Vec<ExchangeReply>, Error> {
         let sender = self.identity.on_behalf_of(entries[0].contents.key.clone());
         let pieces = Vec::from_iter(entries.iter().flat_map(|it| &it.contents.pieces).cloned());
+        let send = |pieces: &[Piece]| {
+            self.client.exchange(&Exchange { pieces: pieces.into(), ..sender.clone() })
+        };
         // A file of an earlier version may hold more than fits in a request.
-        for pieces in pieces.chunks(if entries.len() == 1 { 1 } else { LOAD_FILES_MAX }) {
-            let reply =
-                self.client.exchange(&Exchange { pieces: pieces.into(), ..sender.clone() })?;
-            if !reply.unrecorded.is_empty() {
-                let message = "it knows of no such lease; was its database replaced?".into();
-                return Err(Error::Refused { status: 404, message });
-            }
-        }
-        Ok(())
+        pieces.chunks(if entries.len() == 1 { 1 } else { LOAD_FILES_MAX }).map(send).collect()
     }
 
-    fn forget(&mut self, files: &[PathBuf], key: &Key) {
-        self.spool.remove(files);
-        for file in files {
-            self.due.remove(file);
-            self.refused.remove(file);
+    /// Forgets the files that the replies acknowledge, once the farm has their builds.
+    fn settle(&mut self, files: Vec<PathBuf>, entries: &[Entry], replies: &[ExchangeReply]) {
+        let mut uploads = BTreeMap::new();
+        for (file, entry) in files.into_iter().zip(entries) {
+            match self.mark_of(&file, &entry.contents.pieces, replies, &mut uploads) {
+                Ok(mark) => self.forget(file, mark),
+                Err(why) => self.keep(file, &why),
+            }
         }
+        let key = &entries[0].contents.key;
         if *key != self.spool.key && self.spool.entries().values().all(|it| it.contents.key != *key)
         {
             tracing::info!("delivered the spool of an earlier worker process");
         }
     }
 
-    fn keep(&mut self, file: PathBuf, why: &Error) {
-        let last = self.refused.get(&file).copied();
+    /// The latest mark of a file's failures, if it has any, or why it must be kept.
+    fn mark_of(
+        &self,
+        file: &Path,
+        pieces: &[Piece],
+        replies: &[ExchangeReply],
+        uploads: &mut BTreeMap<BuildId, Result<(), String>>,
+    ) -> Result<Option<Mark>, String> {
+        let mut mark = None;
+        for piece in pieces.iter().filter(|piece| piece.has_failure()) {
+            let is_recorded = replies.iter().all(|reply| !reply.unrecorded.contains(&piece.lease));
+            let found = replies.iter().rev().find_map(|reply| reply.acknowledgement(piece.lease));
+            let Some(acknowledgement) = found.filter(|_| is_recorded) else {
+                let work = piece.terms.as_ref().map_or("its lease".into(), ToString::to_string);
+                return Err(format!("the farm does not know {work}; was its database replaced?"));
+            };
+            if let Some(build) = &acknowledgement.missing_build {
+                uploads.entry(build.clone()).or_insert_with(|| self.upload(build, file)).clone()?;
+            }
+            mark = mark.max(Some(acknowledgement.mark));
+        }
+        Ok(mark)
+    }
+
+    /// Gives the farm a build from the cache that is beside a spool's file.
+    fn upload(&self, build: &BuildId, file: &Path) -> Result<(), String> {
+        let work_dir = file.ancestors().nth(2).unwrap_or(file);
+        let Some(executable) = builds::from_cache(work_dir, build) else {
+            tracing::error!(%build, "neither the farm nor this worker has a failure's build");
+            return Ok(());
+        };
+        self.client.upload_missing(executable).map_err(|error| error.to_string())?;
+        tracing::info!(%build, "gave the farm the build of a late failure");
+        Ok(())
+    }
+
+    fn forget(&mut self, file: PathBuf, mark: Option<Mark>) {
+        self.due.remove(&file);
+        self.waits.remove(&file);
+        self.refused.remove(&file);
+        match mark {
+            Some(mark) => self.spool.acknowledge(&[file], mark),
+            None => self.spool.remove(&file),
+        }
+    }
+
+    fn keep(&mut self, file: PathBuf, why: &str) {
+        let last = self.waits.get(&file).copied();
         if last.is_none() {
-            tracing::warn!(file = %file.display(), %why, "cannot deliver a spool file; it is kept");
+            tracing::warn!(file = %file.display(), why, "cannot deliver a spool file; it is kept");
         }
         let wait = last.map_or(BACKOFF_MIN, |last| BACKOFF_MAX.min(2 * last));
         self.due.insert(file.clone(), Instant::now() + wait);
-        self.refused.insert(file, wait);
+        self.waits.insert(file, wait);
     }
 }

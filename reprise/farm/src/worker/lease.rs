@@ -219,6 +219,7 @@ impl SizedPiece {
 
     fn merge(&mut self, SizedPiece { piece: more, bytes, files }: SizedPiece) {
         self.piece.batch.append(more.batch);
+        self.piece.terms = self.piece.terms.take().or(more.terms);
         self.piece.plans.extend(more.plans);
         let examples = &self.piece.batch.examples;
         self.piece.plans.retain(|seed, _| examples.values().any(|example| example.seed == *seed));

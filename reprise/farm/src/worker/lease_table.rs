@@ -131,7 +131,6 @@ impl LeaseTable {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::api::FarmId;
     use crate::fixtures::fake;
     use crate::worker::executor::{Executor, ExecutorSpec};
     use reprise_plan::Seed;
@@ -143,20 +142,8 @@ mod tests {
     }
 
     fn with_one_lease() -> LeaseTable {
-        let (table, submission) = (LeaseTable::default(), fake::submission("old", "0..9"));
-        let assignment = Assignment {
-            lease: ID,
-            campaign: FarmId(1),
-            task: Task::Seeds { seeds: submission.goal.seeds, known: Vec::new() },
-            build_id: submission.build_id,
-            goal: submission.goal,
-            limits: Default::default(),
-            plan: None,
-            allowance: None,
-            search: Default::default(),
-            expected: Duration::ZERO,
-        };
-        table.leases().insert(ID, Lease::new(assignment));
+        let table = LeaseTable::default();
+        table.leases().insert(ID, Lease::new(fake::assignment(ID)));
         table
     }
 

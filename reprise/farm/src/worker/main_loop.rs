@@ -16,12 +16,14 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 use std::{io, thread};
 
 const KEY_FILE: &str = "key";
 /// How often dead workers' files are looked for.
 const ADOPTION_INTERVAL: Duration = Duration::from_secs(1);
+/// How often old copies of acknowledged failures are deleted.
+const TRIMMING_INTERVAL: Duration = Duration::from_secs(30);
 
 /// How a worker is set up.
 pub struct Config {
@@ -77,7 +79,7 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     tend_spool(&spool, &client, &identity, predecessor, workers);
 
     let lease_table = Arc::new(LeaseTable::default());
-    let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path));
+    let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path, Arc::clone(&spool)));
     let corpora = Arc::new(Corpora::new(&client));
     for _ in 0..cores {
         let (lease_table, builds, program) =
@@ -115,6 +117,14 @@ fn tend_spool(
 
     let (spool, ..) = copies();
     thread::spawn(move || spool.keep_syncing());
+
+    let (spool, ..) = copies();
+    thread::spawn(move || {
+        loop {
+            thread::sleep(TRIMMING_INTERVAL);
+            spool.trim_archive(SystemTime::now());
+        }
+    });
 
     let (spool, ..) = copies();
     thread::spawn(move || {

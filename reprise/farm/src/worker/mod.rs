@@ -8,9 +8,9 @@
 //!   that parses a build's output or symbols. If a build crashes it, the worker loses one lease.
 //! - The **build** runs in a sandbox.
 //!
-//! Each failure is in the `spool` until it is on record. The `heartbeat` thread names those that are
-//! slow to get there, and the `courier` delivers those of dead workers. The cache of `builds` only
-//! saves a download.
+//! Each failure is in the `spool` until it is on record, and a copy is kept in case the database loses
+//! it. The `heartbeat` thread names those that are slow to get there, and the `courier` delivers those
+//! that no lease has. The cache of `builds` saves downloads, and keeps the builds of the spool's failures.
 
 mod builds;
 mod core;

@@ -1,7 +1,7 @@
 //! The thread that makes a worker's exchanges with the farm: it sends results and fetches leases.
 
 use crate::api::{
-    Client, End, Error, Exchange, ExchangeReply, FAILURE_SEND_INTERVAL, PIECES_MAX, Piece,
+    Acknowledgement, Client, End, Error, Exchange, ExchangeReply, FAILURE_SEND_INTERVAL, PIECES_MAX, Piece,
 };
 use crate::worker::builds::Builds;
 use crate::worker::corpora::Corpora;
@@ -33,8 +33,6 @@ type PendingExchange = JoinHandle<Attempt>;
 struct Attempt {
     sent: Exchange,
     answer: Result<ExchangeReply, Error>,
-    /// The spool's files of each piece.
-    files: Vec<Vec<PathBuf>>,
 }
 
 pub struct Uploader {
@@ -172,7 +170,7 @@ impl Uploader {
         let want = self.want();
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
         let corpora = self.corpora.followed();
-        let sent = Exchange {
+        let mut sent = Exchange {
             want,
             holding,
             waiting,
@@ -187,6 +185,7 @@ impl Uploader {
         self.sent = Instant::now();
         thread::spawn(move || {
             spool.sync(files.iter().flatten());
+            sent.marks = spool.marks();
             let answer = client.exchange(&sent).or_else(|error| match error {
                 // If the token is good for an empty request, a proxy has refused what this one carried.
                 Error::Refused { status: 401 | 403, message } if !sent.pieces.is_empty() => {
@@ -194,12 +193,17 @@ impl Uploader {
                 }
                 error => Err(error),
             });
-            Attempt { sent, answer, files }
+            answer.iter().for_each(|reply| file_away(&spool, &sent, &files, reply));
+            Attempt { sent, answer }
         })
     }
 
-    fn receive(&mut self, Attempt { sent, answer, files }: Attempt) -> Result<(), Error> {
+    fn receive(&mut self, Attempt { sent, answer }: Attempt) -> Result<(), Error> {
         match answer {
+            Ok(reply) if !reply.forgotten.is_empty() => {
+                tracing::warn!("the farm's database may have lost failures; sending them again");
+                (self.next, self.backoff) = (Instant::now(), None);
+            }
             Ok(mut reply) => {
                 self.is_understood = true;
                 reply.news.drain(..).for_each(|news| self.corpora.add(news));
@@ -210,12 +214,6 @@ impl Uploader {
                 self.next = Instant::now() + reply.again_in.min(Duration::from_secs(60));
                 self.unmet = sent.want.saturating_sub(reply.assignments.len() as u32);
                 self.prefetch(&reply);
-                for (piece, files) in sent.pieces.iter().zip(files) {
-                    match reply.unrecorded.contains(&piece.lease) {
-                        true => self.spool.set_aside(&files),
-                        false => self.spool.remove(&files),
-                    }
-                }
                 self.lease_table.apply(&sent.pieces, reply);
                 let has_more = !self.lease_table.load(1).is_empty();
                 self.refusals = self.refusals.and(has_more.then_some(0));
@@ -271,5 +269,19 @@ impl Uploader {
         self.backoff = Some(backoff);
         // With jitter, so that a thousand workers do not all come back at once.
         self.next = Instant::now() + backoff.mul_f64(0.5 + fastrand::f64() / 2.0);
+    }
+}
+
+/// Does to the spool what a reply calls for. `files` has those of each piece that was sent.
+fn file_away(spool: &Spool, sent: &Exchange, files: &[Vec<PathBuf>], reply: &ExchangeReply) {
+    if !reply.forgotten.is_empty() {
+        return spool.send_again(&reply.forgotten);
+    }
+    spool.confirm(&sent.marks, reply.mark);
+    for (piece, files) in sent.pieces.iter().zip(files) {
+        match reply.acknowledgement(piece.lease) {
+            Some(&Acknowledgement { mark, missing_build: None, .. }) => spool.acknowledge(files, mark),
+            _ => spool.set_aside(files),
+        }
     }
 }

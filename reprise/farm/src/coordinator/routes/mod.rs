@@ -18,7 +18,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::middleware::{from_fn_with_state, map_response};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -57,6 +57,8 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/unfollow", post(tracked::unfollow))
         .route("/v1/loan", post(loans::relay))
         .route("/v1/loans", post(loans::open))
+        .route("/v1/missing-builds/{id}", put(v1::offer_missing_build))
+        .route("/v1/missing-builds/{id}/chunks", post(v1::upload_missing_chunks))
         .route("/v1/overview", get(overview))
         .route("/v1/tokens", get(v1::list_tokens).post(v1::create_token))
         .route("/v1/tokens/{id}/revoke", post(v1::revoke_token))

@@ -65,6 +65,35 @@ pub(super) async fn upload_chunks(
     .await
 }
 
+pub(super) async fn offer_missing_build(
+    State(app): Shared,
+    Worker(worker): Worker,
+    Named(id): Named<BuildId>,
+    message: Message,
+) -> Answer {
+    let hashes: Vec<ChunkHash> = message.parse()?;
+    drop(message);
+    app.answer(&worker.name, Queue::Upload, move |db| {
+        db.offer_build(&db.owner_of_failing(&id)?, &id, &hashes).map(Json)
+    })
+    .await
+}
+
+/// Until the build is whole, its chunks count against the workers' own quota.
+pub(super) async fn upload_missing_chunks(
+    State(app): Shared,
+    Worker(worker): Worker,
+    Named(id): Named<BuildId>,
+    message: Message,
+) -> Answer {
+    app.answer(&worker.name.clone(), Queue::Upload, move |db| {
+        let message = message;
+        db.owner_of_failing(&id)?;
+        db.take_chunks(&worker.name, &message.bytes).map(Json)
+    })
+    .await
+}
+
 pub(super) async fn download_chunk(
     State(app): Shared,
     Anyone(_token): Anyone,

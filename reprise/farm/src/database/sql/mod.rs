@@ -13,7 +13,6 @@ pub(crate) use value::{Columns, Json, Packed, Row, Value, values};
 
 use crate::database::{Error, Trust, location};
 use std::cell::Cell;
-use std::collections::BTreeSet;
 use std::marker::PhantomData;
 use std::rc::Rc;
 use std::sync::{Condvar, Mutex, MutexGuard, PoisonError};
@@ -74,10 +73,6 @@ trait Backend: Send + Sync {
     /// As [`Pool::home`].
     fn home(&self, sql: &mut Sql, store: &str) -> Result<String, Error>;
 
-    fn recall_proxies(&self, _known: &BTreeSet<String>) {}
-
-    fn record_proxies(&self, _known: &mut BTreeSet<String>) {}
-
     fn dialect(&self) -> &'static Dialect;
 }
 
@@ -135,16 +130,6 @@ impl Pool {
     /// that could reach this store.
     pub fn home(&self, store: &str) -> Result<String, Error> {
         self.ask(|sql| self.backend.home(sql, store))
-    }
-
-    /// Tells it which lists of hosts are known to lead to one server.
-    pub fn recall_proxies(&self, known: &BTreeSet<String>) {
-        self.backend.recall_proxies(known);
-    }
-
-    /// Brings those up to date with what it has heard of its own hosts.
-    pub fn record_proxies(&self, known: &mut BTreeSet<String>) {
-        self.backend.record_proxies(known);
     }
 
     /// Makes the tables unless they are there, and tells `then` whether it did.

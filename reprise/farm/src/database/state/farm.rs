@@ -2,7 +2,7 @@
 
 use crate::api::{Canary, FarmId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Coordinators write each second, so a gap this long was an outage.
 const OUTAGE: i64 = 4_000;
@@ -38,9 +38,6 @@ pub struct Farm {
     pub seeds_checked: u64,
     pub seeds_failed: u64,
     pub leases_expired: u64,
-    /// The lists of hosts, from coordinators' URLs, that lead to one server.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub proxies: BTreeSet<String>,
 }
 
 /// What one transaction adds to the [`Farm`], without waiting for its lock.

@@ -1,7 +1,7 @@
 //! Opening and closing leases, and remembering what each gave its worker to do.
 
 use super::Transaction;
-use crate::api::{End, FarmId, LeaseId, Piece};
+use crate::api::{End, FarmId, LeaseId, LeaseTerms, Piece};
 use crate::database::Error;
 use crate::database::sql::{Json, Value, values};
 use crate::database::state::{JobKind, Lease, Work, Worker};
@@ -117,6 +117,37 @@ impl Transaction<'_> {
             values![id, *worker, *campaign, seeds.start, seeds.end, Json(job), awaited],
         );
         self.closed_leases.insert(id, grant);
+    }
+
+    /// What the worker of an open lease is told that it may report.
+    pub(super) fn terms_of(&self, lease: &Lease) -> LeaseTerms {
+        let Grant { campaign, seeds, job, .. } = self.grant_by(lease);
+        let (nonce, build) = (self.campaigns[&campaign].nonce, self.campaigns[&campaign].build.clone());
+        let job = serde_json::to_string(&job).expect("a job is plain data");
+        LeaseTerms { campaign, nonce, build, seeds, job }
+    }
+
+    /// Puts back, as closed, the leases of these failures that the database has lost. It knows that only
+    /// of those that were `asked` for. A failure of a lost campaign stays with its worker.
+    pub(super) fn restore_leases(&mut self, worker: &Worker, pieces: &[Piece], asked: &[LeaseId]) {
+        for piece in pieces.iter().filter(|piece| piece.has_failure()) {
+            let (id, Some(terms)) = (piece.lease, &piece.terms) else { continue };
+            let LeaseTerms { campaign, nonce, ref seeds, .. } = *terms;
+            let Some(progress) = self.campaigns.get(&campaign) else { continue };
+            let is_known = self.leases.contains_key(&id) || self.closed_leases.contains_key(&id);
+            let goal = progress.goal.seeds.numbers();
+            let fits = *seeds == (0..0)
+                || (goal.start <= seeds.start && seeds.start < seeds.end && seeds.end <= goal.end);
+            if !is_known
+                && asked.contains(&id)
+                && progress.nonce == nonce
+                && fits
+                && let Ok(job) = serde_json::from_str(&terms.job)
+            {
+                tracing::warn!(lease = id.0, %campaign, "a failure has brought back a lost lease");
+                self.remember(id, Grant { worker: worker.id, campaign, seeds: seeds.clone(), job }, 0);
+            }
+        }
     }
 
     /// What a lease gave this worker, if it is one of its own and has been read.

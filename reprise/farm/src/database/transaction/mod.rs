@@ -32,7 +32,7 @@ mod task_specs;
 pub(super) use failures::{Report, Sample, Source};
 pub(super) use named_failures::{Named, Run};
 
-use crate::api::{FarmId, Interval, LeaseId, Priority};
+use crate::api::{FarmId, Interval, LeaseId, Mark, Priority};
 use crate::database::sql::{Json, Later, Packed, Row, Sql, values};
 use crate::database::state::{Farm, Job, Lease, LedgerEntry, Progress, Worker, millis, span};
 use crate::database::{Database, Error, LAYOUT, Settings};
@@ -58,6 +58,8 @@ pub(crate) struct Transaction<'a> {
     /// It lacks what is still in the ledger, and may be changed only if it is locked.
     pub farm: Farm,
     pub ledger: LedgerEntry,
+    /// Its row of `marks`, once it has one.
+    pub mark: Option<Mark>,
     settings: Settings,
     /// The campaigns that are locked.
     pub campaigns: Table<FarmId, Progress>,
@@ -230,6 +232,7 @@ impl Transaction<'_> {
             now: farm.tick(clock),
             farm,
             ledger: LedgerEntry::default(),
+            mark: None,
             settings,
             campaigns: Table::new(),
             jobs: Table::new(),

@@ -2,11 +2,12 @@
 
 use super::Transaction;
 use super::leases::Grant;
-use crate::api::{Ending, Exchange, FarmId, LeaseId};
+use crate::api::{Acknowledgement, Ending, Exchange, FarmId, LeaseId, Piece};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Lease, Work, Worker, millis};
 use crate::database::{Database, Error};
 use reprise_campaign::Mode;
+use reprise_driver::runner::BuildId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Seeds that have been held this long were misjudged, or are stuck behind other work.
@@ -21,6 +22,8 @@ const DELAY_MAX: i64 = 3_600_000;
 pub(in crate::database) struct Receipt {
     /// The places of the pieces that are on record.
     pub recorded: Vec<usize>,
+    /// For those of them that have failures.
+    pub acknowledgements: Vec<Acknowledgement>,
     /// Its worker's leases that are still open.
     pub open: Vec<(LeaseId, Lease)>,
     pub drain: Vec<LeaseId>,
@@ -50,19 +53,23 @@ impl Database {
             for (id, worker, campaign, start, until, Json(job)) in closed.rows()? {
                 tx.closed_leases.insert(id, Grant { worker, campaign, seeds: start..until, job });
             }
+            callers.iter().for_each(|(worker, it)| tx.restore_leases(worker, &it.pieces, leases));
             tx.note_mentions(callers);
             tx.note_service(callers);
             // All results come first, since they may end a campaign.
             let recorded = callers.iter().map(|(worker, it)| tx.take_pieces(worker, it));
             let recorded = recorded.collect::<Result<Vec<_>, _>>()?;
             tx.compare_second_passes()?;
+            let missing = tx.missing_builds()?;
             tx.settle_unknown();
             tx.take_names(callers)?;
             let mut held = BTreeMap::<_, Vec<_>>::new();
             tx.leases.iter().for_each(|(&id, it)| held.entry(it.worker).or_default().push(id));
-            let answer = |((worker, exchange), recorded): (&(&Worker, &Exchange), _)| {
+            let answer = |((worker, exchange), recorded): (&(&Worker, &Exchange), Vec<usize>)| {
                 let own = held.get(&worker.id).map_or(&[][..], Vec::as_slice);
-                Receipt { recorded, ..tx.renew(worker, exchange, own) }
+                let pieces = recorded.iter().map(|&place| &exchange.pieces[place]);
+                let acknowledgements = tx.acknowledge(pieces, &missing);
+                Receipt { recorded, acknowledgements, ..tx.renew(worker, exchange, own) }
             };
             Ok(callers.iter().zip(recorded).map(answer).collect())
         })
@@ -155,6 +162,35 @@ impl Transaction<'_> {
         }
         self.workers.insert(worker.id, worker);
         Ok(recorded)
+    }
+
+    /// The builds that have been deleted, by the leases under which failures of theirs have just come.
+    fn missing_builds(&mut self) -> Result<BTreeMap<LeaseId, BuildId>, Error> {
+        let mut missing = BTreeMap::new();
+        for (campaign, leases) in &self.failing_leases {
+            // A campaign keeps its build while it is open, and only a late failure reopens it.
+            let is_late = leases.iter().any(|lease| !self.leases.contains_key(lease));
+            let build = &self.campaigns[campaign].build;
+            let query = "SELECT count(*) FROM builds WHERE id = $1";
+            if is_late && !self.sql.one::<bool>(query, values![build.as_str()])? {
+                missing.extend(leases.iter().map(|&lease| (lease, build.clone())));
+            }
+        }
+        Ok(missing)
+    }
+
+    fn acknowledge<'a>(
+        &mut self,
+        recorded: impl Iterator<Item = &'a Piece>,
+        missing_builds: &BTreeMap<LeaseId, BuildId>,
+    ) -> Vec<Acknowledgement> {
+        let leases = BTreeSet::from_iter(recorded.filter(|it| it.has_failure()).map(|it| it.lease));
+        let acknowledge = |lease| Acknowledgement {
+            lease,
+            mark: self.mark(),
+            missing_build: missing_builds.get(&lease).cloned(),
+        };
+        leases.into_iter().map(acknowledge).collect()
     }
 
     fn renew(&mut self, worker: &Worker, exchange: &Exchange, own: &[LeaseId]) -> Receipt {

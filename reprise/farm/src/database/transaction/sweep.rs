@@ -34,7 +34,6 @@ impl Database {
         let (now, resumed) = self.transaction_with_queries(None, ledger, |tx, ledger| {
             tx.take_ledger(ledger)?;
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
-            self.pool.record_proxies(&mut tx.farm.proxies);
             tx.judge_canary()?;
             tx.start_canary()?;
             Ok((tx.now, tx.farm.resumed))

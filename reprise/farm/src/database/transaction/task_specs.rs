@@ -4,12 +4,12 @@
 //! together after the lock is released.
 
 use super::Transaction;
-use crate::api::{Assignment, FarmId, Key, LeaseId, Priority, Search, Task};
+use crate::api::{Assignment, FarmId, Key, LeaseId, LeaseTerms, Priority, Search, Task};
 use crate::database::Error;
 use crate::database::sql::{Json, Later, values};
 use crate::database::state::{JobKind, Progress, Work, span};
 use reprise_campaign::{Goal, Mode, SeedRange};
-use reprise_driver::runner::{BuildId, Limits};
+use reprise_driver::runner::Limits;
 use reprise_driver::triage::FailureType;
 use reprise_plan::Plan;
 use serde::de::DeserializeOwned;
@@ -29,7 +29,7 @@ const SUBJECT_BYTES_MAX: usize = 16 << 20;
 /// What a transaction knows of a lease without asking.
 struct Outline {
     campaign: FarmId,
-    build_id: BuildId,
+    terms: LeaseTerms,
     limits: Limits,
     expected: Duration,
     work: Work,
@@ -102,9 +102,9 @@ impl Transaction<'_> {
             Work::Job(job) => (span(lease.prepaid), Some(&self.jobs[&job])),
         };
         let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
-        let (campaign, build_id, work) = (lease.campaign, progress.build.clone(), lease.work);
+        let (campaign, terms, work) = (lease.campaign, self.terms_of(lease), lease.work);
         let (system, search) = (progress.system.clone(), self.search(progress, work));
-        Outline { campaign, build_id, limits, expected, work, kind, allowance, system, search }
+        Outline { campaign, terms, limits, expected, work, kind, allowance, system, search }
     }
 
     /// A hunt for the first failure starts on all cores at once. Their first seeds are spread out, so
@@ -164,7 +164,7 @@ impl TaskSpecs {
     fn assignment(&self, lease: LeaseId) -> Result<Assignment, Error> {
         let Outline {
             campaign,
-            ref build_id,
+            ref terms,
             limits,
             expected,
             work,
@@ -206,7 +206,7 @@ impl TaskSpecs {
         if goal.profile.is_none() && matches!(task, Task::Seeds { .. } | Task::ShortRuns(_)) {
             search.corpus = goal.corpus_name(system);
         }
-        let (build_id, goal) = (build_id.clone(), goal.clone());
+        let (build_id, goal) = (terms.build.clone(), goal.clone());
         let plan = match (self.plans.get(&lease), work, &task) {
             (Some(plan), ..) => Some(Box::new(plan.clone())),
             // A failure that only a recheck has shown is the subject of its job.
@@ -216,6 +216,7 @@ impl TaskSpecs {
         Ok(Assignment {
             lease,
             campaign,
+            terms: terms.clone(),
             build_id,
             goal,
             limits,

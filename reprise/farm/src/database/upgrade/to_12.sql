@@ -4,3 +4,8 @@
 
 -- Waits for a coordinator of the earlier version to end its transaction.
 UPDATE farm SET layout = 12;
+
+DROP TABLE IF EXISTS marks;
+CREATE TABLE marks (
+    id BIGINT PRIMARY KEY
+);

@@ -1,5 +1,6 @@
 //! Writes and syncs a spool's files, and finds those that dead workers have left.
 
+use super::archive::Archive;
 use super::stall::StallGuard;
 use super::{Contents, Entry, Spool};
 use reprise_campaign::Lock;
@@ -24,7 +25,7 @@ pub struct Disk {
     pub folder: PathBuf,
     state: Mutex<State>,
     written: Condvar,
-    guard: StallGuard,
+    pub guard: StallGuard,
 }
 
 #[derive(Default)]
@@ -152,9 +153,10 @@ impl Spool {
         let mut files = list(&self.disk.folder);
         for work_dir in list(workers) {
             // The files were listed first, so if nobody has the folder now, their writers are dead.
-            let left = list(&work_dir.join(FOLDER));
-            if !left.is_empty() && !Lock::is_held(&work_dir.join("lock")) {
+            let (left, marks) = (list(&work_dir.join(FOLDER)), Archive::new(&work_dir).marks());
+            if !(left.is_empty() && marks.is_empty()) && !Lock::is_held(&work_dir.join("lock")) {
                 files.extend(left);
+                self.adopt_archive(&work_dir, marks);
             }
         }
         for file in files {
@@ -163,13 +165,18 @@ impl Spool {
             let tried = self.disk.state().troubled.get(&file).copied();
             let is_due = tried.is_none_or(|at| at.elapsed() > RETRY_INTERVAL);
             if !is_own && is_due && !self.entries().contains_key(&file) {
-                self.adopt_file(&file).unwrap_or_else(|why| self.disk.leave(&file, &why));
+                self.adopt_file(&file);
             }
         }
         self.disk.state().troubled.is_empty()
     }
 
-    fn adopt_file(&self, file: &Path) -> Result<(), String> {
+    /// Gives a file to the courier.
+    pub(super) fn adopt_file(&self, file: &Path) {
+        self.read(file).unwrap_or_else(|why| self.disk.leave(file, &why));
+    }
+
+    fn read(&self, file: &Path) -> Result<(), String> {
         let text = fs::read(file).map_err(|error| error.to_string())?;
         match Contents::decode(&text) {
             Ok(it) => {
@@ -191,7 +198,7 @@ fn sync(path: &Path) -> io::Result<()> {
     File::open(path)?.sync_all()
 }
 
-fn list(folder: &Path) -> Vec<PathBuf> {
+pub fn list(folder: &Path) -> Vec<PathBuf> {
     fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path()).collect()
 }
 

@@ -1,8 +1,9 @@
 //! The spool: every failure that the farm has not acknowledged, in memory and in a file of its own.
 //!
-//! A pass can be made again, but a failure may never repeat. A file is written once, and deleted once
-//! its failure is on record. One that is delivered twice changes nothing.
+//! A pass can be made again, but a failure may never repeat. A file is written once, and goes to the
+//! `archive` once its failure is on record. One that is delivered twice changes nothing.
 
+mod archive;
 mod disk;
 mod file;
 mod stall;
@@ -13,7 +14,8 @@ pub use file::Contents;
 
 use crate::api::{FAILURE_NAMES_MAX, FailureName, Key, Piece};
 use reprise_campaign::{Goal, Tally};
-use std::collections::BTreeMap;
+use reprise_driver::runner::BuildId;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -27,6 +29,7 @@ pub struct Spool {
     count: AtomicU64,
     entries: Mutex<BTreeMap<PathBuf, Entry>>,
     disk: disk::Disk,
+    archive: archive::Archive,
 }
 
 #[derive(Clone)]
@@ -42,7 +45,8 @@ impl Spool {
     pub fn new(work_dir: &Path, key: Key) -> Spool {
         let (prefix, (count, entries)) =
             (format!("{:016x}", fastrand::u64(..)), Default::default());
-        Spool { key, prefix, count, entries, disk: disk::Disk::new(work_dir) }
+        let (disk, archive) = (disk::Disk::new(work_dir), archive::Archive::new(work_dir));
+        Spool { key, prefix, count, entries, disk, archive }
     }
 
     /// By their files, which a full disk may have refused. Each process's are in order.
@@ -76,12 +80,17 @@ impl Spool {
         }
     }
 
-    /// Forgets these, whose failures are on record.
-    pub fn remove(&self, files: &[PathBuf]) {
-        for file in files {
-            self.disk.remove(file);
-            self.entries().remove(file);
-        }
+    /// Deletes a file that has no failure, as one of an earlier version may.
+    pub fn remove(&self, file: &Path) {
+        self.disk.remove(file);
+        self.entries().remove(file);
+    }
+
+    /// The builds that its failures are of.
+    pub fn builds(&self) -> BTreeSet<BuildId> {
+        let entries = self.entries();
+        let pieces = entries.values().flat_map(|entry| &entry.contents.pieces);
+        pieces.filter_map(|piece| Some(piece.terms.as_ref()?.build.clone())).collect()
     }
 
     /// The names of this process's latest failures, apart from those in some files.

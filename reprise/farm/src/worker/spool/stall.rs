@@ -47,6 +47,13 @@ impl StallGuard {
         self.0.lock().expect("nothing panics over the spool")
     }
 
+    /// The same as [`StallGuard::call`], for a call that has an answer.
+    pub fn ask<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let (sender, answer) = mpsc::channel();
+        self.call(move || sender.send(call()).map_err(|_| io::ErrorKind::TimedOut.into())).ok()?;
+        answer.recv().ok()
+    }
+
     /// Makes a call in another thread, and gives an error if that is late. No other is made until it
     /// has returned.
     pub fn call(&self, call: impl FnOnce() -> io::Result<()> + Send + 'static) -> io::Result<()> {

@@ -1,7 +1,7 @@
-//! A failure is synced before it is sent. No thread syncs in the background here.
+//! A failure is synced before it is sent, and kept after it is acknowledged. No thread syncs in the background here.
 
 use super::Spool;
-use crate::api::{Assignment, Client, Exchange, FarmId, Key, LeaseId, Piece, Task};
+use crate::api::{Client, Exchange, Key, LeaseId, Mark, Piece};
 #[cfg(test)]
 use crate::fixtures::fake;
 use crate::worker::builds::Builds;
@@ -14,7 +14,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 const LEASE: LeaseId = LeaseId(1);
 
@@ -43,25 +43,14 @@ fn assert_syncs_first(
 
 #[test]
 fn the_uploader_syncs_a_failure_before_sending_it() {
-    let (folder, submission) = (tempfile::tempdir().unwrap(), fake::submission("old", "0..9"));
+    let folder = tempfile::tempdir().unwrap();
     let (spool, path) = (Spool::new(folder.path(), Key::random()), folder.path().to_owned());
-    let mut lease = Lease::new(Assignment {
-        lease: LEASE,
-        campaign: FarmId(1),
-        task: Task::Seeds { seeds: submission.goal.seeds, known: Vec::new() },
-        build_id: submission.build_id,
-        goal: submission.goal,
-        limits: Default::default(),
-        plan: None,
-        allowance: None,
-        search: Default::default(),
-        expected: Duration::ZERO,
-    });
+    let mut lease = Lease::new(fake::assignment(LEASE));
     lease.add(fail(&spool));
     let table = Arc::new(LeaseTable::default());
     table.leases().insert(LEASE, lease);
     assert_syncs_first(spool, move |client, identity, spool| {
-        let builds = Arc::new(Builds::new(client.clone(), None, &path));
+        let builds = Arc::new(Builds::new(client.clone(), None, &path, Arc::clone(&spool)));
         let corpora = Arc::new(crate::worker::corpora::Corpora::new(&client));
         let _ = Uploader::new(client, identity, table, builds, corpora, spool)
             .run(&AtomicBool::new(true));
@@ -98,4 +87,33 @@ fn a_failure_is_kept_in_memory_while_the_disk_stalls() {
         sender.send(spool.entries().len())
     });
     assert_eq!(kept.recv_timeout(std::time::Duration::from_secs(30)), Ok(9));
+}
+
+#[test]
+fn only_the_failures_of_a_forgotten_mark_are_sent_again_even_by_an_heir() {
+    let workers = tempfile::tempdir().unwrap();
+    let [dead, heir] = ["0", "1"].map(|it| Spool::new(&workers.path().join(it), Key::random()));
+    [1, 2, 2, 4].into_iter().for_each(|mark| dead.acknowledge(&fail(&dead).files, Mark(mark)));
+    dead.confirm(&[Mark(1), Mark(2)], Some(Mark(3)));
+    assert_eq!((dead.entries().len(), dead.marks()), (0, vec![Mark(3), Mark(4)]));
+
+    assert!(heir.adopt(workers.path()));
+    assert_eq!((heir.entries().len(), heir.marks()), (0, vec![Mark(3), Mark(4)]));
+    heir.send_again(&[Mark(3)]);
+    assert_eq!(heir.marks(), [Mark(4)]);
+    assert_eq!(heir.entries().values().filter(|entry| entry.is_loose).count(), 3);
+}
+
+#[test]
+fn a_copy_is_deleted_after_a_day_but_only_once_the_database_has_shown_its_mark() {
+    let folder = tempfile::tempdir().unwrap();
+    let spool = Spool::new(folder.path(), Key::random());
+    spool.acknowledge(&fail(&spool).files, Mark(1));
+    let marks_after = |hours: u64| {
+        spool.trim_archive(SystemTime::now() + Duration::from_secs(hours * 3600));
+        spool.marks().len()
+    };
+    assert_eq!(marks_after(25), 1);
+    spool.confirm(&[Mark(1)], None);
+    assert_eq!([23, 25].map(marks_after), [1, 0]);
 }

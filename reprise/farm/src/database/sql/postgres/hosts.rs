@@ -4,13 +4,12 @@
 //! receiver that `synchronous_standby_names` matches, even one that can never be promoted.
 
 use super::TIMEOUT;
-use super::following::Following;
 use super::servers::Servers;
 use super::standing::{Probe, Standing};
 use crate::database::Error;
 use std::pin::pin;
 use std::sync::{Arc, LazyLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -40,16 +39,12 @@ pub(super) struct Hosts {
 
 struct Heard {
     answers: Vec<Answer>,
-    /// Of each host, on the latest timeline.
-    following: Vec<Following>,
     /// The latest on which any host has taken writes, unless that promotion was undone.
     timeline: u32,
     /// The host that was first seen on it.
     promoted: usize,
     /// The latest timeline on which this process has acknowledged a commit.
     acknowledged: u32,
-    /// Whether two hosts have led to one server, as proxies do, and not to a primary and a standby since.
-    are_proxies: bool,
 }
 
 #[derive(Clone)]
@@ -64,11 +59,9 @@ impl Hosts {
         let none = Answer { standing: Standing::Unknown, round: 0, is_awaited: true };
         let heard = Heard {
             answers: vec![none; servers.count()],
-            following: vec![Following::default(); servers.count()],
             timeline: 0,
             promoted: 0,
             acknowledged: 0,
-            are_proxies: false,
         };
         let hosts = Hosts { round: watch::Sender::new(0), heard: watch::Sender::new(heard) };
         for host in 0..servers.count() {
@@ -81,15 +74,6 @@ impl Hosts {
     /// The latest timeline on which any host has taken writes.
     pub fn timeline(&self) -> u32 {
         self.heard.borrow().timeline
-    }
-
-    pub fn are_proxies(&self) -> bool {
-        self.heard.borrow().are_proxies
-    }
-
-    /// Takes another process's word for it, since one of them may be down by now.
-    pub fn take_for_proxies(&self) {
-        self.heard.send_modify(|it| it.are_proxies = true);
     }
 
     /// Notes that a host has taken writes on this timeline.
@@ -124,8 +108,7 @@ impl Hosts {
         timeout(TIMEOUT, wait).await.map_err(|_| {
             let mut why = String::from(
                 "no standby is known to have a commit, which another receiver that \
-                 synchronous_standby_names matches may have confirmed; start a standby, and let the \
-                 farm connect to it or grant pg_read_all_stats to the farm's role",
+                 synchronous_standby_names matches may have confirmed; start a standby",
             );
             for (host, answer) in self.heard.borrow().answers.iter().enumerate() {
                 if let Standing::Failed(error) = &answer.standing {
@@ -149,7 +132,6 @@ impl Heard {
     fn saw(&mut self, host: usize, timeline: u32) {
         if timeline > self.timeline {
             (self.promoted, self.timeline) = (host, timeline);
-            self.following.fill(Following::default());
             self.answers[host].standing = Standing::Unknown;
         }
     }
@@ -164,7 +146,7 @@ impl Heard {
         let (mut primary, mut latest) = (None, self.acknowledged);
         for (host, answer) in self.answers.iter().enumerate() {
             latest = latest.max(match &answer.standing {
-                Standing::Unknown | Standing::Closed if host != self.promoted => continue,
+                Standing::Unknown if host != self.promoted => continue,
                 _ if !answer.is_awaited => return None,
                 Standing::Standby { timeline, .. } => (*timeline)?,
                 Standing::Primary(it) => {
@@ -179,63 +161,23 @@ impl Heard {
     }
 
     fn take(&mut self, host: usize, answer: Answer) {
-        let before = std::mem::replace(&mut self.answers[host].standing, Standing::Unknown);
-        if let Standing::Primary(now) = &answer.standing {
-            self.saw(host, now.timeline);
-            let has_same_receivers =
-                matches!(before, Standing::Primary(it) if it.hidden == now.hidden);
-            for other in &mut self.answers {
-                match &other.standing {
-                    Standing::Primary(it) => self.are_proxies |= it.started == now.started,
-                    // It may be the one that has left.
-                    Standing::Closed if !has_same_receivers => other.standing = Standing::Unknown,
-                    _ => {}
-                }
-            }
+        if let Standing::Primary(primary) = &answer.standing {
+            self.saw(host, primary.timeline);
         }
         self.answers[host] = answer;
-        let standings = || self.answers.iter().filter(|it| it.is_awaited).map(|it| &it.standing);
-        let are_distinct = standings().any(|it| matches!(it, Standing::Primary(_)))
-            && standings().any(|it| matches!(it, Standing::Standby { .. }));
-        self.are_proxies &= !are_distinct;
         if let Some(primary) = self.after_undone_promotion() {
             (self.promoted, self.timeline) = primary;
-            self.following.fill(Following::default());
-        }
-        self.compare_places(host);
-    }
-
-    fn compare_places(&mut self, host: usize) {
-        if let Standing::Standby { received, .. } = self.answers[host].standing {
-            self.following[host].hear_standby(received, Instant::now());
-        }
-        for answer in &self.answers {
-            if let Standing::Primary(primary) = &answer.standing
-                && primary.timeline == self.timeline
-            {
-                self.following
-                    .iter_mut()
-                    .for_each(|it| it.hear_primary(primary.flushed, primary.asked));
-            }
         }
     }
 
+    /// Places in the log mean nothing across timelines.
     fn is_on_standby(&self, timeline: u32, place: i64) -> bool {
-        let standings = || self.answers.iter().map(|it| &it.standing);
-        let closed = standings().filter(|it| matches!(it, Standing::Closed)).count();
-        standings().zip(&self.following).any(|(standing, following)| match standing {
-            Standing::Standby { received, received_on: Some(on), .. } => {
-                *on == timeline && *received >= place
+        self.answers.iter().any(|answer| match &answer.standing {
+            Standing::Standby { received, received_on, .. } => {
+                *received_on == Some(timeline) && *received >= place
             }
-            Standing::Standby { .. } => following.credible >= place,
-            Standing::Primary(it) if it.timeline == timeline => {
-                // Nobody can be asked about these, so there must be a standby for each. One that
-                // runs need not be attached, so there must be no name left for another receiver.
-                let are_standbys = self.are_proxies
-                    || it.names.is_some_and(|names| names.max(it.hidden.len()) <= closed);
-                it.replicated >= place || (!it.hidden.is_empty() && are_standbys)
-            }
-            _ => false,
+            Standing::Primary(primary) => primary.timeline == timeline && primary.replicated >= place,
+            Standing::Unknown | Standing::Failed(_) => false,
         })
     }
 }

@@ -4,7 +4,6 @@
 //! limit. A primary that has lost its standby answers pings, but never finishes a commit.
 
 mod attached;
-mod following;
 mod hosts;
 mod keepalive;
 mod options;
@@ -25,7 +24,7 @@ use keepalive::Keepalive;
 use primary::{Primary, Search};
 use servers::Servers;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -120,19 +119,6 @@ impl Backend for Postgres {
         }))
     }
 
-    fn recall_proxies(&self, known: &BTreeSet<String>) {
-        if known.contains(&self.servers.names()) {
-            self.hosts.iter().for_each(|it| it.take_for_proxies());
-        }
-    }
-
-    fn record_proxies(&self, known: &mut BTreeSet<String>) {
-        match self.hosts.as_ref().is_some_and(|it| it.are_proxies()) {
-            true => known.insert(self.servers.names()),
-            false => known.remove(&self.servers.names()),
-        };
-    }
-
     /// A dump keeps none of this. A copy of the files runs in another server, which started at another time.
     fn home(&self, sql: &mut Sql, _: &str) -> Result<String, Error> {
         let query = "SELECT concat_ws(' ', oid, CAST(to_regclass('farm') AS OID),
@@ -150,7 +136,7 @@ impl Backend for Postgres {
             count_farm_tables: "SELECT count(*) FROM pg_tables
                                 WHERE tablename = 'farm' AND schemaname = ANY(current_schemas(false))",
             vacuum: "VACUUM (SKIP_LOCKED, TRUNCATE false)
-                     farm, ledger, progress, workers, leases, jobs, checked, tallies, findings,
+                     farm, ledger, progress, marks, workers, leases, jobs, checked, tallies, findings,
                      corpus_news, tracker, untracked, tracked_findings, named_failures",
             has_row_locks: true,
         }

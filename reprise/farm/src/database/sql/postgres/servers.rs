@@ -57,13 +57,6 @@ impl Servers {
         self.servers.len() > 1
     }
 
-    /// Each host and port.
-    pub fn names(&self) -> String {
-        let mut names = Vec::from_iter(self.servers.iter().map(|it| &*it.name));
-        names.sort_unstable();
-        names.join(",")
-    }
-
     pub fn count(&self) -> usize {
         self.servers.len()
     }

@@ -28,7 +28,9 @@ pub(super) const WRITING: &str = "SELECT CASE
         WHEN current_setting('data_sync_retry') = 'on' THEN 'data_sync_retry = on'
         WHEN current_setting('zero_damaged_pages') = 'on' THEN 'zero_damaged_pages = on'
         WHEN current_setting('ignore_checksum_failure') = 'on' THEN 'ignore_checksum_failure = on'
-        WHEN $2 = 0 OR current_setting('synchronous_standby_names') <> '' THEN ''
+        WHEN $2 = 0 THEN ''
+        WHEN current_setting('synchronous_standby_names') <> '' THEN
+            CASE WHEN pg_has_role('pg_read_all_stats', 'USAGE') THEN '' ELSE 'pg_read_all_stats' END
         WHEN EXISTS (SELECT FROM pg_stat_replication) THEN 'a standby, and no synchronous_standby_names'
         ELSE '' END,
     set_config('synchronous_commit', 'on', true),
@@ -42,6 +44,11 @@ pub(super) fn judge(risk: &str) -> Result<(), Error> {
         "server_encoding" => Err(Error::Setup(
             "its encoding cannot hold every failure's text; load a `pg_dump` of it into a database \
              that is made with `createdb --encoding UTF8 --template template0`"
+                .into(),
+        )),
+        "pg_read_all_stats" => Err(Error::Setup(
+            "the farm's role cannot see whether a standby or another receiver has confirmed a \
+             commit; run `GRANT pg_read_all_stats TO` that role"
                 .into(),
         )),
         risk => Err(Error::Setup(format!(
