@@ -28,3 +28,13 @@ One `git ls-remote` for each hunt of a branch, or up to 10 s if the remote is si
 
 Another outside check showed that one decision did two jobs: which build to hunt, and which commit may close a finding. A strict rule left the head behind ([heads-5](bugs/heads-5-head-stays-behind.md)), and a lax one announced false fixes ([heads-4](bugs/heads-4-late-job-of-a-dropped-fix.md)).
 They are now apart. The head may move on a guess, which at worst hunts the wrong build for a while. [Closing needs evidence](bugs/fixed-by-its-ancestor.md). A late job fetches the ancestry of the tip, and [a fork's word does not count](bugs/fork-passes-for-the-team.md).
+
+## Ancestry alone
+
+Two wrong answers were left. Hashes that no clone had counted in the order of their hunts, and a fork passed for the team if it was one of the follower's remotes or had the same last two names.
+
+`Ancestry::follows` no longer falls back on times, and a move across a gap or to another line needs a remote or a clone that saw the tip. A time can still hold a move back. `--parent` gives the ancestry that git cannot.
+By itself that would have ended bisection and closing for shallow CI after each push of several commits. So a shallow hunt now always fetches its tip's ancestry, which only late jobs did. That costs one fetch without trees, or 10 s if the server cannot filter and the repository is large.
+
+A repository is now its host and whole path, and `--follow` stores only the one that it asked. Having hunts look for the followed remote among their own was not built: it needs a request before the submission, and a fork's build is merely of no branch without it.
+Stored names had no host, so each branch has to be followed again. Matching the old names by their ends would have kept the wrong answer.

@@ -209,7 +209,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     if let Some(source) = &mut source {
         source.is_modified |= now != Some(brief(source));
         source.is_standing = args.follow;
-        SourceChoice::add_tip(source, &args.build)?;
+        args.source.add_tip(source, &args.build)?;
     }
     if let Some(farm) = farm.as_ref().filter(|_| args.detach || args.background) {
         let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog), source)?;
@@ -379,7 +379,7 @@ fn submit<'a>(
     if branch != Source::branch_of(&status.source) {
         note(format_args!(
             "note: this build is of no branch, since the farm follows {branch} of another repository; \
-             if that has moved here, run `hunt --follow` again"
+             if this is the same one, run `hunt --follow` again, with --mirror for each other address"
         ));
     }
     Ok((follower, status))

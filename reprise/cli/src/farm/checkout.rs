@@ -63,16 +63,19 @@ impl Checkout<'_> {
         Ok(all)
     }
 
-    /// Its remotes. The first speaks for this branch, so there are none if that tracks one of another name.
-    pub fn remotes(self, branch: &str) -> Result<Vec<String>> {
+    /// The remote that speaks for this branch. There is none if that tracks one of another name.
+    pub fn remote(self, branch: &str) -> Result<Option<String>> {
         let shared = self.shared(branch)?;
         let own = match &shared {
             Shared::At(name, _) => remote_of(name, branch),
             Shared::NotYet | Shared::Here => Some("origin"),
         };
-        let mut all = Vec::from_iter(self.git(&["remote"])?.lines().map(String::from));
-        all.sort_by_key(|it| Some(&**it) != own);
-        Ok(if all.first().map(String::as_str) == own { all } else { Vec::new() })
+        Ok(self.git(&["remote"])?.lines().find(|&name| Some(name) == own).map(String::from))
+    }
+
+    /// Whether git can read it, and finds this commit.
+    pub fn has(self, commit: &Commit) -> bool {
+        matches!(self.commit(&commit.id), Ok(Some(_)))
     }
 
     pub fn is_shallow(self) -> Result<bool> {

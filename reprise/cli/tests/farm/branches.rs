@@ -59,7 +59,10 @@ fn a_bug_is_announced_bisected_and_closed_though_its_coordinator_dies(mut cluste
     // These seeds pass on every build, so only the standing hunt can find the bug.
     let passing = (0..).find(|&seed| cluster.workdir.lot(seed) >= 5_000).unwrap();
     let build = |commit: &str, bugs: &[&str]| {
-        format!("hunt {} --branch main --commit {commit}", cluster.workdir.plant(commit, bugs))
+        let line = ["0000000", "ccccccc", "bbbbbbb", "aaaaaaa", "ddddddd"];
+        let parent = line[line.iter().position(|&other| other == commit).unwrap() - 1];
+        let build = cluster.workdir.plant(commit, bugs);
+        format!("hunt {build} --branch main --commit {commit} --parent {parent}")
     };
     let push = |commit, bugs: &[&str]| {
         cluster.detach(&format!("{} --seeds {passing}..{}", &build(commit, bugs)[5..], passing + 1))

@@ -255,7 +255,8 @@ fn judge(cluster: &Cluster, topic: &str, fix: &str) -> [Value; 2] {
     cluster.json(1, &format!("hunt {main} --seeds 0..1"));
     let lead = cluster.make_token("lead", "user");
     let follow = format!(
-        "hunt {fix} --branch main --commit ccccccc --follow --blind --budget 0.01 --state lead"
+        "hunt {fix} --branch main --commit ccccccc --parent bbbbbbb --follow --blind --budget 0.01 \
+         --state lead"
     );
     cluster.start_as(&lead, &follow).finish().json(0);
     let on = |branch| cluster.json(0, &format!("findings --branch {branch}"))["findings"][0].take();

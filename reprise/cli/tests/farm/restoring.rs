@@ -50,8 +50,8 @@ mod slow {
         cluster.start_as(&later, "campaigns").finish().json(2);
         drop(worker);
         let _newcomer = cluster.work("west");
-        let next =
-            "hunt --guided --no-shrink --build BUGGY --seeds 10..16 --branch main --commit bbbbbbb";
+        let next = "hunt --guided --no-shrink --build BUGGY --seeds 10..16 --branch main --commit bbbbbbb \
+             --parent aaaaaaa";
         assert!(number(&cluster.json(1, next)["corpus"]["compared"]) > 0);
         wait_until(|| {
             let branch = &cluster.json(0, "farm status")["branches"][0];

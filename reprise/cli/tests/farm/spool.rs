@@ -4,6 +4,7 @@
 //! issued a second time.
 
 use crate::cluster::{Cluster, ENDLESS};
+use crate::troubles::{back_up, execute, restore};
 use crate::workdir::{Running, list, text, wait_until};
 use nix::sys::signal::Signal::{SIGCONT, SIGKILL, SIGSTOP};
 use reprise_farm::fixtures::{layout_7, layout_8, layout_11};
@@ -106,6 +107,43 @@ fn a_worker_delivers_the_spool_of_any_folder_that_no_living_worker_has() {
     fs::rename(cluster.workdir.path("east/workers/0"), cluster.workdir.path("west/workers/3"))
         .unwrap();
     wait_until(|| seeds.is_subset(&recorded(&cluster, &name)));
+}
+
+#[test]
+fn a_worker_puts_back_the_failures_that_the_database_has_lost() {
+    let mut cluster = Cluster::on_sqlite();
+    let name = submit(&cluster);
+    let backup = back_up(&cluster);
+    let worker = cluster.work("east");
+    wait_until(|| recorded(&cluster, &name).len() > 20);
+    cluster.json(0, &format!("farm cancel {name}"));
+    let acknowledged = recorded(&cluster, &name);
+    // The backup has none of their leases. No seed is run again, since the worker waits until the end.
+    worker.signal(SIGSTOP);
+    restore(&mut cluster, &backup);
+    cluster.json(0, &format!("farm cancel {name}"));
+    assert_eq!(recorded(&cluster, &name), BTreeSet::new());
+    worker.signal(SIGCONT);
+    wait_until(|| acknowledged.is_subset(&recorded(&cluster, &name)));
+    wait_until(|| files(&cluster, "east/workers/0/spool").is_empty());
+    cluster.json(0, "farm audit");
+}
+
+#[test]
+fn a_worker_gives_the_farm_the_build_of_a_failure_that_is_months_late() {
+    let cluster = Cluster::on_sqlite();
+    let name = kill_when(&cluster, |_| true);
+    execute(&cluster, "DELETE FROM builds; DELETE FROM parts; DELETE FROM chunks");
+    // Its heir finds both in the dead worker's folder.
+    fs::create_dir_all(cluster.workdir.path("west/workers")).unwrap();
+    fs::rename(cluster.workdir.path("east/workers/0"), cluster.workdir.path("west/workers/3"))
+        .unwrap();
+    let _worker = cluster.work("west");
+    wait_until(|| files(&cluster, "west/workers/3/spool").is_empty());
+    assert!(!recorded(&cluster, &name).is_empty());
+    let client = reprise_farm::api::Client::new(&cluster.url, &cluster.token, None).unwrap();
+    let build = client.status(name.parse().unwrap()).unwrap().build_id;
+    client.download(&build, std::io::sink()).unwrap();
 }
 
 #[test]

@@ -9,8 +9,9 @@ use reprise_farm::fixtures::fake;
 use std::fs::File;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
+use std::path::{Path, PathBuf};
 
-fn execute(cluster: &Cluster, statements: &str) {
+pub fn execute(cluster: &Cluster, statements: &str) {
     let database = rusqlite::Connection::open(cluster.workdir.path("record.sqlite")).unwrap();
     database.execute_batch(statements).unwrap();
 }
@@ -65,18 +66,26 @@ pub fn await_note(running: &mut Running, words: &str) -> String {
     BufReader::new(errors).lines().map(Result::unwrap).find(|it| it.contains(words)).unwrap()
 }
 
-/// Goes back to the database as it was before `submit`. A colleague's clean hunt then gets its name.
-fn restore_after<T>(cluster: &mut Cluster, submit: impl FnOnce(&Cluster) -> T) -> (T, Running) {
-    let backup = "backup.sqlite";
-    execute(cluster, &format!("VACUUM INTO '{}'", cluster.workdir.path(backup).display()));
-    let submitted = submit(cluster);
+pub fn back_up(cluster: &Cluster) -> PathBuf {
+    let backup = cluster.workdir.path("backup.sqlite");
+    execute(cluster, &format!("VACUUM INTO '{}'", backup.display()));
+    backup
+}
 
+pub fn restore(cluster: &mut Cluster, backup: &Path) {
     cluster.coordinator = None;
     for suffix in ["-wal", "-shm"] {
         let _ = std::fs::remove_file(cluster.workdir.path(&format!("record.sqlite{suffix}")));
     }
-    std::fs::rename(cluster.workdir.path(backup), cluster.workdir.path("record.sqlite")).unwrap();
+    std::fs::rename(backup, cluster.workdir.path("record.sqlite")).unwrap();
     cluster.serve_again();
+}
+
+/// Goes back to the database as it was before `submit`. A colleague's clean hunt then gets its name.
+fn restore_after<T>(cluster: &mut Cluster, submit: impl FnOnce(&Cluster) -> T) -> (T, Running) {
+    let backup = back_up(cluster);
+    let submitted = submit(cluster);
+    restore(cluster, &backup);
     let worker = cluster.work("east");
     cluster.json(0, "hunt --build CLEAN --seeds 0..3 --state colleague");
     (submitted, worker)

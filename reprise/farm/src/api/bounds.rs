@@ -2,8 +2,8 @@
 //! trusted.
 
 use crate::api::{
-    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece, Source,
-    Submission,
+    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece,
+    Source, Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};

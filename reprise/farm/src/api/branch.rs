@@ -10,7 +10,7 @@ use std::fmt;
 /// A commit.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Commit {
-    /// In milliseconds since 1970. It orders commits only where their ancestry is not known.
+    /// In milliseconds since 1970. A clock may be wrong, so only ancestry orders commits.
     pub time: i64,
     /// Its hash.
     pub id: String,
@@ -46,35 +46,40 @@ pub struct Source {
     /// All the parents of the commit, the tip and their latest ancestors. A campaign's status has none.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub parents: BTreeMap<String, Vec<String>>,
-    /// That of the remote which was asked. A standing hunt adds its clone's other remotes, and only
-    /// these then speak for its branch.
+    /// That of the remote which was asked. A standing hunt adds those that its user has called the same,
+    /// and only these then speak for its branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repositories: Vec<Repository>,
 }
 
-/// The end of a repository's path, such as `team/ledger`. A fork has another, and the same repository has
-/// the same over any protocol, and on most mirrors.
+/// A repository's host and path, such as `example.org:team/ledger`. It is the same over any protocol.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repository(String);
 
 impl Repository {
-    /// The one at a URL. No credentials in that are kept.
+    /// The one at a URL or a path. No credentials in that are kept.
     pub fn at(url: &str) -> Option<Repository> {
-        let path = match url.split_once("://") {
-            Some((_, rest)) => rest.rsplit('@').next()?.split_once('/')?.1,
-            None => url.rsplit(':').next()?,
+        let (host, path) = match url.split_once("://") {
+            Some(("file", path)) => ("", path),
+            Some((_, rest)) => {
+                let (server, path) = rest.rsplit('@').next()?.split_once('/')?;
+                let has_port = |(_, port): &(_, &str)| port.parse::<u16>().is_ok();
+                (server.rsplit_once(':').filter(has_port).map_or(server, |(host, _)| host), path)
+            }
+            None => match url.split_once(':').filter(|(server, _)| !server.contains('/')) {
+                Some((server, path)) => (server.rsplit('@').next()?, path),
+                None => ("", url),
+            },
         };
-        let path = path.split(['?', '#']).next()?.to_lowercase();
-        let names = path.split('/').map(|it| it.trim_end_matches(".git"));
-        // Azure has the last only in its HTTP addresses.
-        let names = Vec::from_iter(names.filter(|it| !["", ".", "..", "~", "_git"].contains(it)));
-        let end = names[names.len().saturating_sub(2)..].join("/");
-        (1..=255).contains(&end.len()).then_some(Repository(end))
+        let path = path.split(['?', '#']).next()?.trim_matches('/');
+        let path = path.trim_end_matches(".git").trim_end_matches('/');
+        (!path.is_empty()).then(|| Repository(format!("{host}:{path}").to_lowercase()))
     }
+}
 
-    /// A server may put a folder before its HTTP paths.
-    fn is(&self, Repository(other): &Repository) -> bool {
-        self.0.rsplit('/').zip(other.rsplit('/')).all(|(one, other)| one == other)
+impl fmt::Display for Repository {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.0.trim_start_matches(':'))
     }
 }
 
@@ -96,8 +101,7 @@ impl Source {
     /// Whether its remote is known to be none of a standing hunt's.
     pub(crate) fn is_foreign_to(&self, standing: &Source) -> bool {
         let Source { repositories: known, .. } = standing;
-        let is_unknown = |own: &Repository| !known.iter().any(|it| it.is(own));
-        !known.is_empty() && self.repositories.first().is_some_and(is_unknown)
+        !known.is_empty() && self.repositories.first().is_some_and(|own| !known.contains(own))
     }
 
     /// The branch that this is a build of, or nothing.
@@ -170,16 +174,19 @@ pub enum Presence {
 
 #[test]
 fn a_repository_is_the_same_over_any_protocol_and_its_fork_is_another() {
-    let team = Repository("team/ledger".into());
+    let team = Repository("example.org:team/ledger".into());
     for (url, is_it) in [
         ("https://ann:se/cret@example.org/Team/ledger.git/?token=a/b", true),
         ("git@example.org:team/ledger.git", true),
-        ("ssh://git@example.org:2222/ledger", true),
-        ("https://example.org/company/team/_git/ledger", true),
-        ("/srv/team/ledger/.git", true),
+        ("ssh://git@example.org:2222/team/ledger", true),
+        ("https://example.com/team/ledger", false),
+        ("https://example.org/ann/team/ledger", false),
+        ("ssh://git@example.org:2222/ledger", false),
+        ("/srv/team/ledger/.git", false),
         ("git@example.org:ann/ledger.git", false),
         ("https://example.org/team/ledger-fork", false),
     ] {
-        assert_eq!(Repository::at(url).unwrap().is(&team), is_it, "{url}");
+        assert_eq!(Repository::at(url).unwrap() == team, is_it, "{url}");
     }
+    assert_eq!(Repository::at("file:///srv/ledger"), Repository::at("/srv/ledger/.git"));
 }

@@ -279,7 +279,8 @@ impl Database {
 fn concerns(exchange: &Exchange, own: &[(LeaseId, FarmId, bool)]) -> Vec<(LeaseId, FarmId)> {
     let reported = BTreeSet::from_iter(reported(exchange));
     let known = own.iter().filter(|(id, _, is_awaited)| *is_awaited || reported.contains(id));
-    let claimed = exchange.pieces.iter().filter_map(|it| Some((it.lease, it.terms.as_ref()?.campaign)));
+    let claimed =
+        exchange.pieces.iter().filter_map(|it| Some((it.lease, it.terms.as_ref()?.campaign)));
     // What is on record comes last, and so counts.
     let all = claimed.chain(known.map(|&(lease, campaign, _)| (lease, campaign)));
     BTreeMap::from_iter(all).into_iter().collect()

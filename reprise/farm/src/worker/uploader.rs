@@ -1,7 +1,8 @@
 //! The thread that makes a worker's exchanges with the farm: it sends results and fetches leases.
 
 use crate::api::{
-    Acknowledgement, Client, End, Error, Exchange, ExchangeReply, FAILURE_SEND_INTERVAL, PIECES_MAX, Piece,
+    Acknowledgement, Client, End, Error, Exchange, ExchangeReply, FAILURE_SEND_INTERVAL,
+    PIECES_MAX, Piece,
 };
 use crate::worker::builds::Builds;
 use crate::worker::corpora::Corpora;
@@ -280,7 +281,9 @@ fn file_away(spool: &Spool, sent: &Exchange, files: &[Vec<PathBuf>], reply: &Exc
     spool.confirm(&sent.marks, reply.mark);
     for (piece, files) in sent.pieces.iter().zip(files) {
         match reply.acknowledgement(piece.lease) {
-            Some(&Acknowledgement { mark, missing_build: None, .. }) => spool.acknowledge(files, mark),
+            Some(&Acknowledgement { mark, missing_build: None, .. }) => {
+                spool.acknowledge(files, mark)
+            }
             _ => spool.set_aside(files),
         }
     }

@@ -93,8 +93,9 @@ impl Team {
         edit: impl Fn(&mut Submission, &mut Source),
     ) -> FarmId {
         self.farm.submit_with(owner, "1..3", |it| {
-            let (is_modified, is_standing, is_reset, tip, tip_at, parents, repositories) =
+            let (is_modified, is_standing, is_reset, tip, tip_at, repositories) =
                 Default::default();
+            let parents = line(&Vec::from_iter((0..=number).rev()));
             let (branch, commit) = ("main".into(), commit(number));
             let mut source = Source {
                 branch,

@@ -337,8 +337,7 @@ fn a_full_quota_takes_other_builds_before_one_that_waits_for_a_worker() {
 }
 
 #[test]
-#[should_panic(expected = "its build is gone")]
-fn known_issue_a_failure_that_comes_after_90_days_has_no_build() {
+fn a_failure_that_comes_after_90_days_has_its_build_asked_for() {
     let mut farm = Farm::on(TestDatabase::sqlite());
     let (id, mut sleeper) = (farm.submit("ann", "0..5"), FakeWorker::new("sleeper", sevenths));
     farm.talk(&mut sleeper);
@@ -347,7 +346,11 @@ fn known_issue_a_failure_that_comes_after_90_days_has_no_build() {
     farm.finish(id, &mut []);
     farm.pass(91 * DAY);
     farm.db.tidy().unwrap();
-    farm.talk(&mut sleeper);
+    let (build, packed) = fake::build("old");
+    assert!(farm.db.owner_of_failing(&build).is_err(), "no worker may upload it yet");
+    let missing = || farm.hear(&sleeper).acknowledgements.remove(0).missing_build;
+    assert_eq!([missing(), missing()], [Some(build.clone()), Some(build.clone())]);
     assert_eq!(farm.failing(id), [0]);
-    assert!(farm.db.chunks_of(&fake::build("old").0).is_ok(), "its build is gone");
+    farm.db.store_build(&farm.db.owner_of_failing(&build).unwrap(), &build, &packed[..]).unwrap();
+    assert_eq!(missing(), None);
 }

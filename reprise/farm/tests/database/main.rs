@@ -8,6 +8,7 @@ mod failover;
 mod farm;
 mod findings;
 mod flood;
+mod forgetting;
 mod guided;
 mod history;
 mod late;

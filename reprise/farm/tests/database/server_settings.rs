@@ -93,6 +93,8 @@ fn a_farm_that_would_fail_over_to_an_asynchronous_standby_is_refused() {
     let both = Postgres::url_of(&[&primary, &standby]) + "?user=plain";
     assert!(refusal(Database::open(&both)).contains("synchronous_standby_names"));
     primary.wait_for_standbys();
+    assert!(refusal(Database::open(&both)).contains("GRANT pg_read_all_stats"));
+    primary.sql("GRANT pg_read_all_stats TO plain");
     write(&Database::open(&both).unwrap()).unwrap();
 }
 

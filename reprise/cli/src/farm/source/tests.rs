@@ -43,7 +43,7 @@ impl Repository {
         SourceChoice {
             branch: branch.map(Into::into),
             commit: commit.map(Into::into),
-            reset: false,
+            ..SourceChoice::default()
         }
         .read(&BuildChoice { system, ..BuildChoice::default() })
     }
@@ -65,8 +65,7 @@ fn only_a_pushed_commit_with_no_edits_is_a_build_of_its_branch() {
         Checkout(folder.path()).git(&Vec::from_iter(words.split(' '))).unwrap()
     };
     let build = BuildChoice { system: Some(file.clone()), ..BuildChoice::default() };
-    let read =
-        |build| SourceChoice { branch: None, commit: None, reset: false }.read(build).unwrap();
+    let read = |build| SourceChoice::default().read(build).unwrap();
     assert_eq!(read(&build), None);
     std::fs::write(&file, "one").unwrap();
     for words in ["init -b main", "add .", "commit -m one", "branch remote", "branch -u remote"] {
@@ -177,7 +176,8 @@ fn source_with_tip(clone: &Repository, is_reset: bool) -> Source {
 
 fn with_tip(clone: &Repository, mut source: Source) -> Source {
     let system = Some(clone.0.path().join("system.toml"));
-    SourceChoice::add_tip(&mut source, &BuildChoice { system, ..BuildChoice::default() }).unwrap();
+    let build = BuildChoice { system, ..BuildChoice::default() };
+    SourceChoice::default().add_tip(&mut source, &build).unwrap();
     source
 }
 
@@ -244,7 +244,11 @@ impl Farm {
     /// Gives the branch that it records for a hunt of this clone, and where `main` is afterwards.
     fn hunt(&self, clone: &Repository, is_standing: bool) -> (String, String) {
         let source = Source { is_standing, ..clone.read(Some("main"), None).unwrap().unwrap() };
-        let (source, priority) = (Some(with_tip(clone, source)), Priority::Background);
+        self.submit(with_tip(clone, source))
+    }
+
+    fn submit(&self, source: Source) -> (String, String) {
+        let (source, priority) = (Some(source), Priority::Background);
         let submission = Submission { source, priority, ..fake::submission("any", "0..1") };
         let status = self.0.submit("ci", &submission).unwrap();
         (Source::branch_of(&status.source).into(), self.1.text("SELECT id FROM heads"))
@@ -270,6 +274,68 @@ fn a_fork_does_not_speak_for_a_followed_branch() {
     assert_eq!(farm.hunt(&checkout_of(&fork, &shared, 1), false), ("main".into(), shared));
     let next = team.commit("two");
     assert_eq!(farm.hunt(&checkout_of(&team, &next, 1), false), ("main".into(), next));
+}
+
+#[test]
+fn nor_does_a_fork_that_is_a_remote_of_the_followers() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let shared = team.commit("one");
+    let [fork, follower] = [(); 2].map(|()| checkout_of(&team, &shared, 99));
+    follower.git(&format!("remote add ann file://{}", fork.0.path().display()));
+    farm.hunt(&follower, true);
+    let of_fork = checkout_of(&fork, &fork.commit("unmerged"), 99);
+    assert_eq!(farm.hunt(&of_fork, false), (String::new(), shared));
+}
+
+#[test]
+fn a_mirror_speaks_for_a_branch_once_the_follower_has_named_it() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let shared = team.commit("one");
+    let [mirror, follower] = [(); 2].map(|()| checkout_of(&team, &shared, 99));
+    let mut source = follower.read(Some("main"), None).unwrap().unwrap();
+    source.is_standing = true;
+    let choice = SourceChoice {
+        mirror: vec![mirror.0.path().display().to_string()],
+        ..SourceChoice::default()
+    };
+    let system = Some(follower.0.path().join("system.toml"));
+    choice.add_tip(&mut source, &BuildChoice { system, ..BuildChoice::default() }).unwrap();
+    farm.submit(source);
+    let next = mirror.commit("two");
+    assert_eq!(farm.hunt(&checkout_of(&mirror, &next, 1), false), ("main".into(), next));
+}
+
+#[test]
+fn a_shallow_job_of_the_tip_leaves_no_gap_after_a_push_of_several_commits() {
+    let (team, farm) = (Repository::new(), Farm::new());
+    let first = team.commit("first");
+    farm.hunt(&checkout_of(&team, &first, 1), true);
+    let [.., tip] = ["two", "three", "tip"].map(|name| team.commit(name));
+    farm.hunt(&checkout_of(&team, &tip, 1), false);
+    assert_eq!(farm.0.contains("pretend", &tip, &first).unwrap(), Some(true));
+}
+
+#[test]
+fn a_hash_that_git_lacks_moves_a_branch_only_with_its_parent() {
+    let (nowhere, farm) = (tempfile::tempdir().unwrap(), Farm::new());
+    let system = Some(nowhere.path().join("system.toml"));
+    let build = BuildChoice { system, ..BuildChoice::default() };
+    for (commit, parent, head) in [
+        ("aaaaaaa", None, "aaaaaaa"),
+        ("ccccccc", None, "aaaaaaa"),
+        ("ccccccc", Some("bbbbbbb"), "aaaaaaa"),
+        ("bbbbbbb", Some("aaaaaaa"), "ccccccc"),
+    ] {
+        let choice = SourceChoice {
+            branch: Some("main".into()),
+            commit: Some(commit.into()),
+            parent: Vec::from_iter(parent.map(String::from)),
+            ..SourceChoice::default()
+        };
+        let mut source = choice.read(&build).unwrap().unwrap();
+        choice.add_tip(&mut source, &build).unwrap();
+        assert_eq!(farm.submit(source).1, head, "after {commit}");
+    }
 }
 
 #[test]

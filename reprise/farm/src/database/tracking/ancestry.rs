@@ -56,20 +56,14 @@ impl Ancestry {
         }
     }
 
-    /// Whether a commit's parents have been read. All are, once a question has had no answer.
-    pub fn has_parents(&self, commit: &str) -> bool {
-        self.graph.find(commit).is_some_and(|it| self.graph.parents[it].is_some())
-    }
-
-    /// Whether `commit` comes after `other` in one line. Their times decide only if that is not known.
+    /// Whether `commit` is known to come after `other` in one line.
     pub fn follows(
         &mut self,
         sql: &mut Sql,
         commit: &Commit,
         other: &Commit,
     ) -> Result<bool, Error> {
-        Ok(commit.id != other.id
-            && self.contains(sql, &commit.id, &other.id)?.unwrap_or(commit.time > other.time))
+        Ok(commit.id != other.id && self.contains(sql, &commit.id, &other.id)? == Some(true))
     }
 }
 

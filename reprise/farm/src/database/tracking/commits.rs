@@ -84,9 +84,8 @@ impl<'a> Commits<'a> {
                      WHERE system = $1 AND branch = $2 AND revision = $3 AND id < $4 ORDER BY id LIMIT 1";
         if let Some((time, ..)) = self.find(sql, commit)? {
             Ok(time)
-        } else if source.parents.is_empty()
-            && let Some(first) =
-                sql.maybe(query, values![self.system, self.branch, &*commit.id, campaign])?
+        } else if let Some(first) =
+            sql.maybe(query, values![self.system, self.branch, &*commit.id, campaign])?
         {
             Ok(read::progress(sql, first)?.source.map_or(commit.time, |it| it.commit.time))
         } else {
@@ -107,13 +106,13 @@ impl<'a> Commits<'a> {
         Ok(all)
     }
 
-    /// Those of another line stay, so that a repeated hunt of one is not taken for a rewrite.
+    /// Those that are known to be of another line stay, so that a repeated hunt of one is not taken for a rewrite.
     fn forget_those_after(&mut self, sql: &mut Sql, head: &Commit) -> Result<(), Error> {
         for other in self.latest(sql)? {
             let is_after = match self.ancestry.contains(sql, &head.id, &other.id)? {
                 Some(true) => false,
                 Some(false) => self.ancestry.contains(sql, &other.id, &head.id)? != Some(false),
-                None => other.time >= head.time,
+                None => true,
             };
             if is_after {
                 sql.change(
@@ -178,29 +177,14 @@ impl<'a> Commits<'a> {
         }
     }
 
-    /// Whether a commit that the head contains comes after another of the branch. Across a gap their
-    /// times are not enough, since it may be the other's ancestor.
+    /// Whether a commit is known to come after another.
     pub fn is_after(
         &mut self,
         sql: &mut Sql,
         commit: &Commit,
         other: &Commit,
     ) -> Result<bool, Error> {
-        let follows = self.ancestry.follows(sql, commit, other)?;
-        if !follows || self.ancestry.contains(sql, &commit.id, &other.id)?.is_some() {
-            return Ok(follows);
-        }
-        let (Some(head), Some((.., first))) = (self.pointer(sql)?, self.find(sql, other)?) else {
-            return Ok(false);
-        };
-        let has_remote_left = first > head.since
-            && read::progress(sql, first)?.source.is_some_and(|it| !it.allows_tip(&head.commit));
-        Ok(!has_remote_left
-            && (head.is_seen_after(sql, first)?
-                || self.ancestry.contains(sql, &other.id, &commit.id)? == Some(false)
-                // Where git has named no parents, the order of the hunts is the user's word.
-                || !self.ancestry.has_parents(&commit.id)
-                || !self.ancestry.has_parents(&other.id)))
+        self.ancestry.follows(sql, commit, other)
     }
 
     /// A commit's time, its build and its first campaign, if it was hunted on the branch.

@@ -2,7 +2,7 @@
 //!
 //! Hunts come late, from stale clones and in any order, so that a commit is hunted says little. The head
 //! is what the remote, or a reset, has last vouched for. It gives way only to what is newer than that.
-//! Commits' times decide only where no hunt could ask. See journal/the-head-of-a-branch.md.
+//! A commit's time may hold a move back, but never makes one. See journal/the-head-of-a-branch.md.
 
 use super::ancestry::Ancestry;
 use super::commits::Commits;
@@ -82,26 +82,21 @@ impl Pointer {
             return Ok(false);
         }
         let tip_at = if hunt.allows_tip(commit) { hunt.tip_at } else { 0 };
-        let is_reset = voucher.as_ref().is_some_and(|it| it.is_reset);
-        let mut is_outdated = voucher.is_some() && tip_at.max(commit.time) <= self.tip_at;
-        match commits.ancestry.contains(sql, &commit.id, &head.id)? {
-            Some(true) => return Ok(!(is_outdated && is_reset)),
-            // It may lie beyond a gap, and have been pushed long after it was made.
-            None => is_outdated &= is_reset || tip_at > 0,
-            Some(false) => {}
+        if commits.ancestry.contains(sql, &commit.id, &head.id)? == Some(true) {
+            // It may be one that a reset has dropped.
+            let is_reset = voucher.is_some_and(|it| it.is_reset);
+            return Ok(!is_reset || tip_at.max(commit.time) > self.tip_at);
         }
         let is_new = commits.find(sql, commit)?.is_none();
-        let seems_later = (commit.time, tip_at) >= (head.time, self.tip_at);
-        let is_fresher = tip_at > self.tip_at;
+        // The remote has it in place of the head, or a clone has seen it become the tip since.
+        let has_replaced = hunt.tip_at > self.tip_at && remote_lacks(sql, commits, hunt, head)?;
+        let is_fresher = has_replaced || tip_at > self.tip_at;
         Ok(match commits.ancestry.contains(sql, &head.id, &commit.id)? {
-            _ if is_outdated => false,
             Some(true) => false,
-            // A rewrite may keep the commits' old times.
-            Some(false) if is_new => {
-                (seems_later || is_fresher) && commits.descendants(sql, commit)?.is_empty()
-            }
-            Some(false) => commit.time > head.time && is_fresher,
-            None => is_new && seems_later,
+            _ if is_new => is_fresher && commits.descendants(sql, commit)?.is_empty(),
+            // A repeated job of a commit that was replaced looks the same, apart from its time.
+            Some(false) => is_fresher && commit.time > head.time,
+            None => false,
         })
     }
 
@@ -120,16 +115,6 @@ impl Pointer {
         }
     }
 
-    /// Whether the branch was seen to be here after it was at the commit of this campaign.
-    pub fn is_seen_after(&self, sql: &mut Sql, campaign: FarmId) -> Result<bool, Error> {
-        let is_earlier = |it: Source| {
-            (1..=self.tip_at).contains(&it.tip_at) || it.tip.as_ref() == Some(&self.commit.id)
-        };
-        Ok(self.tip_at > 0
-            && (campaign < self.since
-                || read::progress(sql, campaign)?.source.is_some_and(is_earlier)))
-    }
-
     /// The source that moved it here.
     fn source(&self, sql: &mut Sql) -> Result<Option<Source>, Error> {
         Ok(read::progress(sql, self.since)?.source)
@@ -140,7 +125,7 @@ impl Pointer {
         Ok(self.source(sql)?.filter(|it| it.is_reset || it.tip.as_ref() == Some(&self.commit.id)))
     }
 
-    /// A hunt may have filled the gap between this and a commit that only seemed earlier.
+    /// A hunt may have filled the gap between this and a later commit.
     fn across_filled_gap(
         &self,
         sql: &mut Sql,

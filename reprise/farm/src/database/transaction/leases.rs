@@ -122,7 +122,8 @@ impl Transaction<'_> {
     /// What the worker of an open lease is told that it may report.
     pub(super) fn terms_of(&self, lease: &Lease) -> LeaseTerms {
         let Grant { campaign, seeds, job, .. } = self.grant_by(lease);
-        let (nonce, build) = (self.campaigns[&campaign].nonce, self.campaigns[&campaign].build.clone());
+        let (nonce, build) =
+            (self.campaigns[&campaign].nonce, self.campaigns[&campaign].build.clone());
         let job = serde_json::to_string(&job).expect("a job is plain data");
         LeaseTerms { campaign, nonce, build, seeds, job }
     }
@@ -145,7 +146,11 @@ impl Transaction<'_> {
                 && let Ok(job) = serde_json::from_str(&terms.job)
             {
                 tracing::warn!(lease = id.0, %campaign, "a failure has brought back a lost lease");
-                self.remember(id, Grant { worker: worker.id, campaign, seeds: seeds.clone(), job }, 0);
+                self.remember(
+                    id,
+                    Grant { worker: worker.id, campaign, seeds: seeds.clone(), job },
+                    0,
+                );
             }
         }
     }

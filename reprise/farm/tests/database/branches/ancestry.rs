@@ -97,13 +97,13 @@ fn times_alone_close_no_finding_across_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "fixed by an ancestor")]
-fn known_issue_hashes_that_no_clone_has_count_in_the_order_of_their_hunts() {
+fn nor_does_the_order_in_which_hashes_that_no_clone_has_are_hunted() {
     let mut team = Team::new(TestDatabase::sqlite());
     team.follow(0);
     team.job(3, &[3], (10, 0));
     team.job(1, &[1], (12, 0));
     assert!(team.on("main").fix.is_none(), "fixed by an ancestor");
+    assert_eq!(team.head(), commit(0).id);
 }
 
 fn a_filled_gap_corrects_what_times_suggested(database: TestDatabase) {

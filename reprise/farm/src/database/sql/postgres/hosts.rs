@@ -176,7 +176,9 @@ impl Heard {
             Standing::Standby { received, received_on, .. } => {
                 *received_on == Some(timeline) && *received >= place
             }
-            Standing::Primary(primary) => primary.timeline == timeline && primary.replicated >= place,
+            Standing::Primary(primary) => {
+                primary.timeline == timeline && primary.replicated >= place
+            }
             Standing::Unknown | Standing::Failed(_) => false,
         })
     }
