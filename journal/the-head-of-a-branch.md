@@ -33,7 +33,7 @@ They are now apart. The head may move on a guess, which at worst hunts the wrong
 
 Two wrong answers were left. Hashes that no clone had counted in the order of their hunts, and a fork passed for the team if it was one of the follower's remotes or had the same last two names.
 
-`Ancestry::follows` no longer falls back on times, and a move across a gap or to another line needs a remote or a clone that saw the tip. A time can still hold a move back. `--parent` gives the ancestry that git cannot.
+`Ancestry::follows` no longer falls back on times, and a move across a gap needs a remote or a clone that saw the tip. Asking that of a move to another line too was tried, and failed `a_fix_goes_with_its_commit_when_a_branch_is_rewritten`: a finding stayed closed after a rewrite had dropped its fix. So times still choose between lines that are known to have parted, but a head that nobody has seen as the tip closes nothing of the other line. `--parent` gives the ancestry that git cannot.
 By itself that would have ended bisection and closing for shallow CI after each push of several commits. So a shallow hunt now always fetches its tip's ancestry, which only late jobs did. That costs one fetch without trees, or 10 s if the server cannot filter and the repository is large.
 
 A repository is now its host and whole path, and `--follow` stores only the one that it asked. Having hunts look for the followed remote among their own was not built: it needs a request before the submission, and a fork's build is merely of no branch without it.

@@ -155,6 +155,11 @@ impl<'a> Commits<'a> {
         Ok(self.head(sql)?.is_some_and(|it| it.id == commit.id))
     }
 
+    /// As [`Pointer::is_witnessed`].
+    pub fn is_head_witnessed(&mut self, sql: &mut Sql) -> Result<bool, Error> {
+        self.pointer(sql)?.map_or(Ok(false), |head| head.is_witnessed(sql))
+    }
+
     /// As [`Pointer::is_in_doubt`].
     pub fn is_head_in_doubt(&mut self, sql: &mut Sql) -> Result<bool, Error> {
         if let (None, Some(head)) = (self.is_head_in_doubt, self.pointer(sql)?) {

@@ -2,7 +2,8 @@
 //!
 //! Hunts come late, from stale clones and in any order, so that a commit is hunted says little. The head
 //! is what the remote, or a reset, has last vouched for. It gives way only to what is newer than that.
-//! A commit's time may hold a move back, but never makes one. See journal/the-head-of-a-branch.md.
+//! Times choose only between two lines that are known to have parted, and such a guess closes no finding.
+//! See journal/the-head-of-a-branch.md.
 
 use super::ancestry::Ancestry;
 use super::commits::Commits;
@@ -82,18 +83,25 @@ impl Pointer {
             return Ok(false);
         }
         let tip_at = if hunt.allows_tip(commit) { hunt.tip_at } else { 0 };
-        if commits.ancestry.contains(sql, &commit.id, &head.id)? == Some(true) {
+        let is_outdated = voucher.is_some() && tip_at.max(commit.time) <= self.tip_at;
+        let contains_head = commits.ancestry.contains(sql, &commit.id, &head.id)?;
+        if contains_head == Some(true) {
             // It may be one that a reset has dropped.
-            let is_reset = voucher.is_some_and(|it| it.is_reset);
-            return Ok(!is_reset || tip_at.max(commit.time) > self.tip_at);
+            return Ok(!(is_outdated && voucher.is_some_and(|it| it.is_reset)));
         }
         let is_new = commits.find(sql, commit)?.is_none();
         // The remote has it in place of the head, or a clone has seen it become the tip since.
         let has_replaced = hunt.tip_at > self.tip_at && remote_lacks(sql, commits, hunt, head)?;
         let is_fresher = has_replaced || tip_at > self.tip_at;
+        // A rewrite may have dropped a fix, so it is followed even if nobody has seen the tip.
+        let seems_later = !is_outdated && (commit.time, tip_at) >= (head.time, self.tip_at);
         Ok(match commits.ancestry.contains(sql, &head.id, &commit.id)? {
             Some(true) => false,
-            _ if is_new => is_fresher && commits.descendants(sql, commit)?.is_empty(),
+            is_in_head if is_new => {
+                let have_parted = contains_head.is_some() && is_in_head.is_some();
+                (is_fresher || (have_parted && seems_later))
+                    && commits.descendants(sql, commit)?.is_empty()
+            }
             // A repeated job of a commit that was replaced looks the same, apart from its time.
             Some(false) => is_fresher && commit.time > head.time,
             None => false,
@@ -113,6 +121,11 @@ impl Pointer {
             Some(tip) => Ok(ancestry.contains(sql, &tip, &self.commit.id)? != Some(true)),
             None => Ok(false),
         }
+    }
+
+    /// Whether a remote, a clone or a reset has told where the branch was, when it was moved here.
+    pub fn is_witnessed(&self, sql: &mut Sql) -> Result<bool, Error> {
+        Ok(self.tip_at > 0 || self.voucher(sql)?.is_some())
     }
 
     /// The source that moved it here.

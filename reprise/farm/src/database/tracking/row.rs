@@ -318,7 +318,7 @@ impl Row {
             _ if commits.is_head_in_doubt(sql)? => Ok(false),
             true => Ok(commits.is_in_head(sql, commit)? == Some(true)
                 && commits.is_after(sql, commit, last)?),
-            false => commits.is_head(sql, commit),
+            false => Ok(commits.is_head(sql, commit)? && commits.is_head_witnessed(sql)?),
         }
     }
 

@@ -106,6 +106,17 @@ fn nor_does_the_order_in_which_hashes_that_no_clone_has_are_hunted() {
     assert_eq!(team.head(), commit(0).id);
 }
 
+#[test]
+fn a_commit_that_only_its_time_puts_in_place_of_a_bug_closes_nothing() {
+    let mut team = Team::new(TestDatabase::sqlite());
+    team.follow(0);
+    team.job(3, &[3, 0], (10, 0));
+    team.job(8, &[8, 0], (12, 0));
+    assert!(team.on("main").fix.is_none(), "the bug's commit may have replaced it");
+    team.job(8, &[20, 8], (13, 100));
+    assert!(team.on("main").fix.is_some());
+}
+
 fn a_filled_gap_corrects_what_times_suggested(database: TestDatabase) {
     let mut team = with_a_gap_and_a_wrong_clock(database);
     team.job(2, &[2, 1], (10, 0));

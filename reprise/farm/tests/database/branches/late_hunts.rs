@@ -16,7 +16,7 @@ on_both_databases!(
     a_branch_moves_on_though_no_hunt_is_of_its_tip,
     a_remote_that_lags_does_not_take_a_branch_back,
     a_commit_fixes_nothing_until_the_remote_is_known_to_have_it,
-    a_job_that_cannot_ask_moves_a_vouched_head_across_a_gap,
+    a_job_that_cannot_ask_moves_a_head_only_once_the_gap_is_filled,
     a_fix_that_is_lost_or_undone_closes_nothing_on_other_branches,
     the_standing_hunt_reopens_a_finding_whose_fix_is_reverted,
     a_colleagues_ignore_does_not_hold_back_the_news,
@@ -112,7 +112,9 @@ fn a_branch_moves_on_though_no_hunt_is_of_its_tip(database: TestDatabase) {
     let mut team = following(database);
     team.vouched(1, &[1, 0], 1);
     for number in [20, 22, 24] {
-        team.vouched(2, &[number, if number == 20 { 1 } else { number - 1 }], number + 1);
+        // A shallow hunt fetches the rest from the remote.
+        let history = Vec::from_iter((20..=number).rev().chain([1]));
+        team.vouched(2, &history, number + 1);
         assert_eq!(team.head(), commit(number).id);
     }
 }
@@ -129,19 +131,20 @@ fn a_commit_fixes_nothing_until_the_remote_is_known_to_have_it(database: TestDat
     }
 }
 
-fn a_job_that_cannot_ask_moves_a_vouched_head_across_a_gap(database: TestDatabase) {
+fn a_job_that_cannot_ask_moves_a_head_only_once_the_gap_is_filled(database: TestDatabase) {
     let mut team = following(database);
     team.vouched(3, &[3, 0], 3);
     // The first is of another line, which the head may have replaced.
-    for (history, head) in [([20, 0], 3), ([22, 21], 22)] {
+    for history in [[20, 0], [22, 21]] {
         team.submit("ci", 8, |_, it| {
             (it.commit, it.parents) = (commit(history[0]), line(&history))
         });
         team.work();
-        assert_eq!(team.head(), commit(head).id);
+        assert_eq!((team.head(), team.on("main").fix), (commit(3).id, None));
     }
-    team.submit("bob", 8, |_, it| (it.is_modified, it.parents) = (true, line(&[22, 21, 3])));
+    team.submit("bob", 8, |_, it| (it.commit, it.parents) = (commit(21), line(&[21, 3])));
     (0..2).for_each(|_| team.work());
+    assert_eq!(team.head(), commit(22).id);
     assert_eq!(team.news(), ["found", "bisected", "fixed"]);
 }
 
