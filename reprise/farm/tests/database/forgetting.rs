@@ -107,9 +107,12 @@ fn nor_does_a_failover_of_postgres_to_an_asynchronous_standby_that_was_away() {
 #[test]
 fn nor_does_a_coordinator_that_reaches_only_the_old_primary_of_postgres() {
     let old = Postgres::start();
-    let (follower, mut new) = (old.standby(), old.standby());
+    let mut new = old.standby();
+    let follower = old.standby();
     let url = Postgres::url_of(&[&old, &follower, &new]);
-    old.wait_for_standbys();
+    old.sql("ALTER SYSTEM SET synchronous_standby_names = '*'");
+    old.sql("SELECT pg_reload_conf()");
+    old.until("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'sync'", "1");
     let mut farm = with_a_campaign(TestDatabase::Postgres(old));
     new.until("SELECT count(*) FROM campaigns", "1");
     new.sql("SELECT pg_promote()");
