@@ -21,11 +21,11 @@ groups:
         annotations:
           summary: No coordinator has written to the database for two minutes.
       - alert: FarmStalled
-        expr: max(rate(reprise_farm_seeds_checked_total[10m])) == 0 and on() max(min_over_time(reprise_farm_campaigns_open[10m])) > 0
+        expr: max(rate(reprise_farm_seeds_checked_total[10m]) + rate(reprise_farm_short_runs_total[10m])) == 0 and on() max(min_over_time(reprise_farm_campaigns_open[10m])) > 0
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: Campaigns are waiting, and no seed has had a result for a quarter of an hour.
+          summary: Campaigns are waiting, and no seed or short run has had a result for a quarter of an hour.
       - alert: FarmLosingWorkers
         expr: max(increase(reprise_farm_leases_expired_total[10m])) > max(reprise_farm_cores) / 2
         for: 10m

@@ -94,7 +94,7 @@ pub struct GuidedTotals {
     pub second_runs: u64,
     /// Those that are on record as failing.
     pub failed: u64,
-    /// Those that failed and were left out, which only earlier versions did.
+    /// Those that failed and were only counted, since a standing hunt had plenty like them.
     pub failures_unrecorded: u64,
     /// Those that were only counted, since they met a failure which the hunt was told to ignore.
     pub failures_ignored: u64,

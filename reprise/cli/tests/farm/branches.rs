@@ -135,6 +135,24 @@ fn look_at_the_dashboard(cluster: &Cluster, id: &str) {
 }
 
 #[test]
+fn a_standing_hunt_keeps_a_sample_of_an_open_bugs_short_runs_and_all_its_seeds() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let build = cluster.workdir.plant("buggy", &[crate::evidence::ALWAYS]);
+    let follow = format!("hunt {build} --branch main --commit aaaaaaa --follow");
+    let name = text(&cluster.json(0, &follow)["campaign"]).to_owned();
+    let client = reprise_farm::api::Client::new(&cluster.url, &cluster.token, None).unwrap();
+    let totals = || client.export(name.parse().unwrap()).unwrap().tally.totals;
+    crate::workdir::wait_until(|| totals().guided.failures_unrecorded > 0);
+    cluster.json(0, "farm unfollow main");
+    crate::workdir::wait_until(|| client.status(name.parse().unwrap()).unwrap().finished);
+    let totals = totals();
+    assert!(totals.guided.failed >= 256);
+    assert_eq!(totals.seeds_failed - totals.guided.failed, totals.seeds_checked);
+    cluster.json(0, "farm audit");
+}
+
+#[test]
 fn a_bad_webhook_is_refused_without_being_shown() {
     let reply =
         Workdir::new().run("farm serve --listen 127.0.0.1:0 --webhook ftp://127.0.0.1/secret");

@@ -11,7 +11,7 @@ on_both_databases! {
     a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm,
 }
 
-const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
+pub const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
 /// With this, every seed means another plan.
 const SHIFT: &str = "# draws a spare setting, which shifts the lot";
 

@@ -30,6 +30,10 @@ pub struct Overview {
     pub seeds_checked: u64,
     /// Those that failed.
     pub seeds_failed: u64,
+    /// Short runs since the farm began to count them.
+    pub short_runs: u64,
+    /// The core time that the waiting seeds and tasks are likely to take, apart from background ones.
+    pub work_waiting: Duration,
     /// Leases that were taken back from silent workers since the farm began.
     pub leases_expired: u64,
     /// Tasks other than seeds that are waiting for a worker.
@@ -112,7 +116,9 @@ pub struct Interval {
     pub start: i64,
     /// Seeds that got a result.
     pub seeds_checked: u64,
-    /// Those that failed.
+    /// Short runs that were made.
+    pub short_runs: u64,
+    /// Those of both that are on record as failing.
     pub seeds_failed: u64,
     /// CPU time spent.
     pub cpu: Duration,

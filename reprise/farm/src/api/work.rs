@@ -193,6 +193,10 @@ pub struct Search {
     pub replays_one_in: u32,
     /// The short runs that a core makes before its first seed of the campaign.
     pub head_start: Duration,
+    /// Failure types of which a standing hunt has enough short runs, by their digests. One in so many
+    /// more is sent, and the rest are only counted.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sampled: Vec<(i64, u64)>,
 }
 
 /// Additions to a corpus.

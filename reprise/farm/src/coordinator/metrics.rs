@@ -83,6 +83,7 @@ fn describe(registry: &mut Registry, farm: &Overview) {
     for (name, help, count) in [
         ("seeds_checked", "Seeds with a recorded result", farm.seeds_checked),
         ("seeds_failed", "Those that failed", farm.seeds_failed),
+        ("short_runs", "Short runs that workers have reported", farm.short_runs),
         ("leases_expired", "Leases taken back from silent workers", farm.leases_expired),
     ] {
         registry.register(name, help, ConstCounter::new(count));
@@ -101,6 +102,11 @@ fn describe(registry: &mut Registry, farm: &Overview) {
             "announcements_waiting",
             "Those that the webhook has yet to take",
             farm.announcements_waiting,
+        ),
+        (
+            "work_waiting_seconds",
+            "Core time that waiting work is likely to take, without background hunts",
+            farm.work_waiting.as_secs(),
         ),
         ("build_bytes", "The compressed size of all builds", farm.build_bytes),
     ] {

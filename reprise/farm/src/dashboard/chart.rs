@@ -10,7 +10,7 @@ const BARS: i64 = 60;
 const BAR_SECONDS: [i64; 3] = [10, 30, 60];
 const GRID_LINES: u32 = 4;
 
-/// Seeds a second.
+/// Seeds and short runs a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Rates {
     pub checked: f64,
@@ -22,7 +22,7 @@ pub fn rates(farm: &Overview, back: i64, seconds: i64) -> Rates {
     let end = farm.now - farm.now % Interval::SECONDS - back;
     let mut rates = Rates::default();
     for interval in farm.throughput.iter().filter(|it| (end - seconds..end).contains(&it.start)) {
-        rates.checked += interval.seeds_checked as f64 / seconds as f64;
+        rates.checked += (interval.seeds_checked + interval.short_runs) as f64 / seconds as f64;
         rates.failed += interval.seeds_failed as f64 / seconds as f64;
     }
     rates
@@ -40,7 +40,7 @@ pub fn chart(farm: &Overview) -> Markup {
     };
     let label =
         |back| if back == 0 { "now".into() } else { format!("−{} min", back as i64 * step / 60) };
-    bars("Seeds a second", &Vec::from_iter((0..BARS).map(bar)), false, label)
+    bars("Runs a second", &Vec::from_iter((0..BARS).map(bar)), false, label)
 }
 
 /// Two values, of which the second is the bad news, and the words for them.

@@ -18,7 +18,7 @@ const GONE_SHOWN: usize = 5;
 
 /// The whole farm, for the reader of this name.
 pub fn overview(reader: &str, farm: &Overview) -> String {
-    let keys = html! { "seeds a second" span.key.busy { "checked" } span.key.bad { "failed" } };
+    let keys = html! { "seeds and short runs a second" span.key.busy { "checked" } span.key.bad { "failed" } };
     let mut summaries = farm.findings.clone();
     summaries.sort_by_key(|it| (it.label == Label::Gone, it.label == Label::Known));
     summaries.truncate(summaries.partition_point(|it| it.label != Label::Gone) + GONE_SHOWN);
@@ -51,7 +51,7 @@ fn tiles(farm: &Overview) -> Markup {
     let unmanned = heard == 0 && running > 0;
     html! {
         div.tiles {
-            (tile("Seeds a second", Tone::Plain, rate(speed), daily))
+            (tile("Runs a second", Tone::Plain, rate(speed), daily))
             (tile("Workers", if unmanned { Tone::Bad } else { Tone::Plain }, grouped(heard as u64), cores_note))
             (tile("Campaigns under way", Tone::Plain, running, checked))
             (tile("New findings", if new > 0 { Tone::Bad } else { Tone::Plain }, new, failed))

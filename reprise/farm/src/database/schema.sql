@@ -396,11 +396,13 @@ CREATE TABLE line_coverage (
     lines    BYTEA NOT NULL
 );
 
+-- `checked` counts seeds, `runs` counts short runs, and `failed` counts both.
 CREATE TABLE throughput (
     start   BIGINT PRIMARY KEY,
     checked BIGINT NOT NULL,
     failed  BIGINT NOT NULL,
-    cpu     BIGINT NOT NULL
+    cpu     BIGINT NOT NULL,
+    runs    BIGINT NOT NULL
 );
 
 -- `contents` is a corpus of layout 9, until it is next saved as parts.

@@ -5,12 +5,13 @@ use crate::farm::*;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reprise_campaign::guided::{Entry, failure_id};
 use reprise_campaign::{Batch, Mode};
-use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Task};
+use reprise_farm::api::{CorpusPart, Exchange, FarmId, Piece, Priority, Task};
 use reprise_farm::database::Corpora;
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use reprise_plan::Seed;
 use serde_json::json;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 on_both_databases!(
     a_failure_is_recorded_before_its_lease_has_finished_a_seed_and_is_shrunk_from_its_plan,
@@ -18,6 +19,8 @@ on_both_databases!(
     a_failure_that_is_told_late_reopens_a_finished_campaign,
     a_failure_that_is_told_after_its_campaign_was_cancelled_is_kept,
     a_failure_counts_only_from_the_worker_that_had_the_lease,
+    short_runs_count_in_the_farms_rates,
+    the_work_that_waits_is_that_of_the_unissued_seeds_of_normal_campaigns,
     forty_corpora_that_are_in_use_at_once_are_all_saved,
     corpora_are_kept_by_their_size_and_not_by_their_number,
     a_corpus_reaches_another_coordinator_whole_and_then_by_its_additions,
@@ -213,4 +216,35 @@ fn corpora_are_kept_by_their_size_and_not_by_their_number(database: TestDatabase
     assert_eq!(plans("first"), 1);
     add_later(100, 5_000);
     assert_eq!((plans("first"), plans("latest-5000")), (0, 1));
+}
+
+fn short_runs_count_in_the_farms_rates(database: TestDatabase) {
+    let (farm, _) = mixed(database, false);
+    let mut worker = finder(&farm, "finder");
+    worker.outbox[0].batch.tally.totals.guided.runs = 40;
+    tell_twice(&farm, &worker);
+    farm.db.sweep().unwrap();
+    let overview = farm.db.overview().unwrap();
+    assert_eq!((overview.short_runs, overview.throughput[0].short_runs), (40, 40));
+}
+
+fn the_work_that_waits_is_that_of_the_unissued_seeds_of_normal_campaigns(database: TestDatabase) {
+    let mut farm = Farm::on(database);
+    let waiting = |farm: &Farm| farm.db.overview().unwrap().work_waiting.as_secs();
+    farm.submit_with("bob", "0..1000000", |it| it.priority = Priority::Background);
+    assert_eq!(waiting(&farm), 0);
+    let limit = Some(Duration::from_secs(40));
+    let limited = [
+        farm.submit_with("ann", "0..1000000", |it| it.goal.budget = limit),
+        farm.submit_with("ann", "0..1000000", |it| it.goal.time_limit = limit),
+    ];
+    assert_eq!(waiting(&farm), 80);
+    limited.into_iter().for_each(|id| drop(farm.db.cancel(&user("ann"), id).unwrap()));
+
+    let (id, mut workers) = (farm.submit("ann", "0..100"), fake_workers(1, never));
+    workers[0].seed_time = Duration::from_secs(10);
+    (0..2).for_each(|_| farm.round(&mut workers));
+    assert!((980..=991).contains(&waiting(&farm)), "{}", waiting(&farm));
+    farm.finish(id, &mut workers);
+    assert_eq!(waiting(&farm), 0);
 }

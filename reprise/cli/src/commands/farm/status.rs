@@ -22,7 +22,9 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
     overview.campaigns.retain(|campaign| !campaign.finished);
     overview.workers.retain(|worker| worker.alive);
     let cores: u64 = overview.workers.iter().map(|worker| u64::from(worker.cores)).sum();
-    let rate = seeds_a_second(&overview);
+    let rate = a_second(&overview, |interval| interval.seeds_checked);
+    let short_rate = a_second(&overview, |interval| interval.short_runs);
+    let waiting = grouped(overview.work_waiting.as_secs());
     let canary = match overview.canary {
         None => "none has been judged yet".into(),
         Some(canary) if canary.healthy => format!("its failure got through, {}", ago(canary.at)),
@@ -39,6 +41,8 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
             "seeds",
             format!("{rate:.1} a second in the last minute; {checked} in all, {failed} failed"),
         ),
+        ("short runs", format!("{short_rate:.1} a second in the last minute")),
+        ("waiting", format!("{waiting} core-seconds of work, besides background hunts")),
         ("canary", canary),
     ] {
         text += &format!("  {:13}{value}\n", style(name).dim());
@@ -68,6 +72,8 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
         "workers": overview.workers,
         "cores": cores,
         "seeds_per_second": rate,
+        "short_runs_per_second": short_rate,
+        "work_waiting_seconds": overview.work_waiting.as_secs_f64(),
         "seeds_checked": overview.seeds_checked,
         "seeds_failed": overview.seeds_failed,
         "leases_expired": overview.leases_expired,
@@ -81,10 +87,10 @@ pub fn run(args: Args) -> anyhow::Result<Answer> {
 }
 
 /// Over the last minute of whole intervals.
-fn seeds_a_second(overview: &Overview) -> f64 {
+fn a_second(overview: &Overview, count: fn(&Interval) -> u64) -> f64 {
     let until = overview.now - overview.now % Interval::SECONDS;
     let recent = overview.throughput.iter().filter(|it| (until - 60..until).contains(&it.start));
-    recent.map(|interval| interval.seeds_checked).sum::<u64>() as f64 / 60.0
+    recent.map(count).sum::<u64>() as f64 / 60.0
 }
 
 fn workers(workers: &[WorkerView]) -> String {

@@ -71,7 +71,9 @@ impl Database {
             problems.extend(listing.problems(&failing));
             problems.extend(skipped(&progress, &checked, listing.lost_until));
         }
-        if let count @ 1.. = totals.guided.failures_unrecorded {
+        if let count @ 1.. = totals.guided.failures_unrecorded
+            && progress.sampled().is_empty()
+        {
             problems.push(format!("{count} failing short runs were counted, but not recorded"));
         }
         let is_unlisted = |seed: &&Seed| failing.binary_search(seed).is_err();

@@ -1,11 +1,12 @@
 //! The whole farm at a glance.
 
-use super::farm;
-use crate::api::{Interval, Overview, Status, WorkerView};
+use super::{farm, open_campaigns};
+use crate::api::{Interval, Overview, Priority, Status, WorkerView};
 use crate::database::sql::{Json, Sql, values};
-use crate::database::state::{Progress, millis, span};
+use crate::database::state::{Job, Progress, millis, span};
 use crate::database::{Database, Error, tracking};
 use std::collections::HashMap;
+use std::time::Duration;
 
 const HOUR: i64 = 3_600_000;
 
@@ -35,6 +36,8 @@ impl Database {
                 canary: farm.canary,
                 seeds_checked: farm.seeds_checked,
                 seeds_failed: farm.seeds_failed,
+                short_runs: farm.short_runs,
+                work_waiting: work_waiting(sql)?,
                 leases_expired: farm.leases_expired,
                 jobs_waiting,
                 build_bytes,
@@ -54,6 +57,16 @@ fn campaigns(sql: &mut Sql, now: i64) -> Result<Vec<Status>, Error> {
     let status =
         |(id, Json(progress), Json(goal)): (_, Json<Progress>, _)| progress.status(id, goal, now);
     Ok(sql.rows(query, values![])?.into_iter().map(status).collect())
+}
+
+fn work_waiting(sql: &mut Sql) -> Result<Duration, Error> {
+    let jobs = sql.later::<Json<Job>>("SELECT state FROM jobs", values![]);
+    let mut open = open_campaigns(sql)?;
+    open.retain(|_, progress| progress.priority != Priority::Background);
+    let jobs = jobs.rows()?.into_iter().map(|Json(job)| job);
+    let jobs = jobs.filter(|job| !job.leased && open.contains_key(&job.campaign));
+    let all = open.values().map(Progress::work_waiting).chain(jobs.map(|job| span(job.expected())));
+    Ok(all.fold(Duration::ZERO, Duration::saturating_add))
 }
 
 fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {
@@ -78,12 +91,9 @@ fn workers(sql: &mut Sql, alive_since: i64) -> Result<Vec<WorkerView>, Error> {
 
 fn throughput(sql: &mut Sql, since: i64) -> Result<Vec<Interval>, Error> {
     let query =
-        "SELECT start, checked, failed, cpu FROM throughput WHERE start >= $1 ORDER BY start";
-    let interval = |(start, seeds_checked, seeds_failed, cpu): (i64, _, _, _)| Interval {
-        start: start / 1000,
-        seeds_checked,
-        seeds_failed,
-        cpu: span(cpu),
+        "SELECT start, checked, runs, failed, cpu FROM throughput WHERE start >= $1 ORDER BY start";
+    let interval = |(start, seeds_checked, short_runs, seeds_failed, cpu): (i64, _, _, _, _)| {
+        Interval { start: start / 1000, seeds_checked, short_runs, seeds_failed, cpu: span(cpu) }
     };
     Ok(sql.rows(query, values![since])?.into_iter().map(interval).collect())
 }

@@ -37,6 +37,8 @@ pub struct Farm {
     pub canary: Option<Canary>,
     pub seeds_checked: u64,
     pub seeds_failed: u64,
+    #[serde(default)]
+    pub short_runs: u64,
     pub leases_expired: u64,
 }
 
@@ -53,6 +55,8 @@ pub struct LedgerEntry {
     pub proven: Option<FarmId>,
     pub seeds_checked: u64,
     pub seeds_failed: u64,
+    #[serde(default)]
+    pub short_runs: u64,
     pub cpu: i64,
     pub leases_expired: u64,
 }
@@ -101,6 +105,7 @@ impl Farm {
             self.proven = entry.proven.or(self.proven);
             self.seeds_checked += entry.seeds_checked;
             self.seeds_failed += entry.seeds_failed;
+            self.short_runs += entry.short_runs;
             self.leases_expired += entry.leases_expired;
         }
         for Shares { floor, used } in &mut self.shares {

@@ -25,6 +25,11 @@ const EXAMPLE_BYTES_MAX: usize = 96 << 20;
 const FAILURES_A_SECOND_MAX: f64 = 10_000.0;
 /// A failing short run comes with its plan, and so counts as this many.
 const FAILURES_PER_SHORT_RUN: u64 = 8;
+/// A standing hunt records so many failing short runs of each failure type, and then a sample.
+const RECORDED_IN_FULL: u64 = 256;
+/// The sample gains so many each time that the failures double, until it is one in a million.
+const RECORDED_PER_DOUBLING: u64 = 32;
+const DOUBLINGS_MAX: u64 = 17;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 /// The start of 2025, in milliseconds. Leases' numbers count from there, which lasts for 34 years.
@@ -87,6 +92,9 @@ pub struct Progress {
     /// Those that are on record as failing.
     #[serde(default)]
     pub guided_failed: u64,
+    /// The same by their failure types' digests, if it is a standing hunt.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub guided_failed_by_type: BTreeMap<i64, u64>,
     /// Seeds that have a result, in a piece that could not be counted. They are still unissued or
     /// leased.
     #[serde(default)]
@@ -203,6 +211,7 @@ impl Progress {
             seeds_failed: 0,
             guided_runs: 0,
             guided_failed: 0,
+            guided_failed_by_type: BTreeMap::new(),
             seeds_ignored: 0,
             has_found: false,
             uncounted: RangeSet::new(),
@@ -309,6 +318,37 @@ impl Progress {
         self.suspects.retain(|seed, _| !seeds.contains(seed));
         self.unissued.remove(seeds.clone());
         self.uncounted.remove(seeds);
+    }
+
+    pub fn is_standing(&self) -> bool {
+        self.source.as_ref().is_some_and(|source| source.is_standing)
+    }
+
+    /// Counts a failing short run that has been recorded, with its failure type's digest.
+    pub fn note_failing_short_run(&mut self, digest: i64) {
+        self.guided_failed += 1;
+        if self.is_standing() {
+            *self.guided_failed_by_type.entry(digest).or_default() += 1;
+        }
+    }
+
+    /// As [`Search::sampled`](crate::api::Search::sampled).
+    pub fn sampled(&self) -> Vec<(i64, u64)> {
+        let one_in = |(&digest, recorded): (&i64, &u64)| {
+            let doublings = recorded.checked_sub(RECORDED_IN_FULL)? / RECORDED_PER_DOUBLING;
+            // Many cores may overshoot before they hear, and the sample must not end for good then.
+            Some((digest, 8 << doublings.min(DOUBLINGS_MAX)))
+        };
+        self.guided_failed_by_type.iter().filter_map(one_in).collect()
+    }
+
+    /// The core time that its unissued seeds are likely to take. A hunt that only time limits can use
+    /// any number of cores, and counts as wanting one.
+    pub fn work_waiting(&self) -> Duration {
+        let seconds = self.each(self.seeds_held).as_secs_f64() * self.available() as f64;
+        let work = Duration::try_from_secs_f64(seconds).unwrap_or(Duration::MAX);
+        let only_limit = self.time_left().filter(|_| self.goal.budget.is_none());
+        only_limit.map_or(work, |left| work.min(left))
     }
 
     /// Notes that every seed below `until` must get a result, whatever limit is reached.
@@ -435,7 +475,7 @@ impl Progress {
     }
 
     /// The CPU time that counts against the budget.
-    fn search_cpu(&self) -> Duration {
+    pub fn search_cpu(&self) -> Duration {
         self.cpu.saturating_sub(self.recheck_cpu)
     }
 
@@ -552,4 +592,16 @@ fn a_build_cannot_invent_symptoms_without_end() {
         progress.settle(0);
         assert_eq!(progress.ending, Some(Ending::TooManyFailures));
     }
+}
+
+#[test]
+fn a_billion_failures_of_one_type_leave_a_standing_hunt_a_few_thousand() {
+    let goal = Goal::new("0..100000000".parse().unwrap());
+    let mut progress = Progress::new("ann", "toy", BuildId::of(&[]), &goal, Priority::Normal, 0);
+    let mut failures = 0;
+    while failures < 1_000_000_000 {
+        failures += progress.sampled().first().map_or(1, |&(_, one_in)| one_in);
+        *progress.guided_failed_by_type.entry(7).or_default() += 1;
+    }
+    assert!((1_000..2_000).contains(&progress.guided_failed_by_type[&7]));
 }

@@ -7,12 +7,12 @@ use super::ancestry::Ancestry;
 use super::commits::Commits;
 use super::row::Row;
 use crate::api::{
-    Commit, FarmId, FollowedBranch, Key, Priority, Role, Source, Submission, TokenInfo,
+    Commit, Ending, FarmId, FollowedBranch, Key, Priority, Role, Source, Submission, TokenInfo,
 };
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error, read};
-use reprise_campaign::{Goal, SeedRange};
+use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Catalog;
 use std::collections::BTreeMap;
@@ -40,6 +40,9 @@ pub(super) struct Head {
     /// The campaign that made it the head, or brought its build back. Each needs a new standing hunt.
     since: FarmId,
     pub standing: Option<FarmId>,
+    /// Its first standing hunt, if that has ended with too many failing seeds. A second goes on with
+    /// short runs alone, whose failures may be sampled.
+    flooded: Option<Progress>,
 }
 
 /// A submission's source, as the farm takes it. A fork's branch is not the followed one of that name, so
@@ -151,16 +154,20 @@ impl Branch {
         let query = "SELECT since FROM heads WHERE system = $1 AND branch = $2 AND package = $3";
         let since =
             campaign.max(sql.one(query, values![&*self.system, &*self.name, &*self.package])?);
-        let standing = match &self.model.1.source {
+        let find = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
+        let mut standing = match &self.model.1.source {
             Some(source) if source.commit.id == commit.id && since <= self.model.0 => {
                 Some(self.model.0)
             }
-            _ => {
-                let query = "SELECT id FROM campaigns WHERE owner = $1 AND key = $2";
-                sql.maybe(query, values![self.owner(), &*self.key(since)])?
-            }
+            _ => sql.maybe(find, values![self.owner(), &*self.key(since, false)])?,
         };
-        Ok(Some(Head { commit, build, campaign, since, standing }))
+        let flooded = standing.map(|id| read::progress(sql, id)).transpose()?.filter(|first| {
+            first.ending == Some(Ending::TooManyFailures) && first.goal.mode == Mode::Mixed
+        });
+        if flooded.is_some() {
+            standing = sql.maybe(find, values![self.owner(), &*self.key(since, true)])?;
+        }
+        Ok(Some(Head { commit, build, campaign, since, standing, flooded }))
     }
 
     /// Only the branch's own hunts count, since only their findings are the branch's.
@@ -183,8 +190,8 @@ impl Branch {
         &self.model.1.owner
     }
 
-    fn key(&self, head: FarmId) -> String {
-        format!("{KEY}{}/{head}", self.model.0)
+    fn key(&self, head: FarmId, is_second: bool) -> String {
+        format!("{KEY}{}/{head}{}", self.model.0, if is_second { "/second" } else { "" })
     }
 
     /// The model's hunt, of the head's build and with fresh seeds.
@@ -200,9 +207,14 @@ impl Branch {
             ..model
         };
         goal.move_to_build_of(&latest);
+        if let Some(first) = &head.flooded {
+            (goal.mode, goal.named_seeds) = (Mode::Guided, false);
+            goal.budget = goal.budget.map(|budget| budget.saturating_sub(first.search_cpu()));
+            goal.time_limit = first.time_left();
+        }
         let (branch, commit) = (self.name.clone(), head.commit.clone());
         Ok(Submission {
-            key: Key(self.key(head.since)),
+            key: Key(self.key(head.since, head.flooded.is_some())),
             build_id: build.clone(),
             catalog: Catalog { faults: of_model.faults, ..catalog },
             goal,

@@ -220,7 +220,7 @@ impl Transaction<'_> {
         totals.seeds_failed += 1;
         if let Source::ShortRun(plan) = &report.source {
             totals.guided.failed += 1;
-            progress.guided_failed += 1;
+            progress.note_failing_short_run(sample.digest);
             self.plans.push(values![seed, campaign, Json(plan)]);
         }
         progress.seeds_ignored += u64::from(progress.goal.ignores(&sample.failure_type()));

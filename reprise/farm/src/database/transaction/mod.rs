@@ -272,16 +272,17 @@ impl Transaction<'_> {
     fn take_ledger(&mut self, entries: Later<Json<LedgerEntry>>) -> Result<(), Error> {
         let mut entries = Vec::from_iter(entries.rows()?.into_iter().map(|Json(it)| it));
         self.farm.add(&mut entries);
-        entries.retain(|it| it.seeds_checked + it.seeds_failed > 0 || it.cpu > 0);
+        entries.retain(|it| it.seeds_checked + it.seeds_failed + it.short_runs > 0 || it.cpu > 0);
         let start = |it: &LedgerEntry| it.at - it.at % (Interval::SECONDS * 1000);
         for interval in entries.chunk_by(|one, other| start(one) == start(other)) {
             let sum = |of: fn(&LedgerEntry) -> u64| interval.iter().map(of).sum::<u64>();
             let (checked, failed) = (sum(|it| it.seeds_checked), sum(|it| it.seeds_failed));
+            let (cpu, runs) = (sum(|it| it.cpu.cast_unsigned()), sum(|it| it.short_runs));
             self.sql.change(
-                "INSERT INTO throughput VALUES ($1, $2, $3, $4) ON CONFLICT (start) DO UPDATE
+                "INSERT INTO throughput VALUES ($1, $2, $3, $4, $5) ON CONFLICT (start) DO UPDATE
                  SET checked = throughput.checked + $2, failed = throughput.failed + $3,
-                     cpu = throughput.cpu + $4",
-                values![start(&interval[0]), checked, failed, sum(|it| it.cpu.cast_unsigned())],
+                     cpu = throughput.cpu + $4, runs = throughput.runs + $5",
+                values![start(&interval[0]), checked, failed, cpu, runs],
             );
         }
         Ok(())
@@ -395,6 +396,8 @@ impl Transaction<'_> {
             if self.campaigns[&campaign].priority != Priority::Canary {
                 self.ledger.seeds_checked += tally.totals.seeds_checked;
                 self.ledger.seeds_failed += tally.totals.seeds_failed;
+                // A worker may claim any number, and no sum may overflow.
+                self.ledger.short_runs += tally.totals.guided.runs.min(u32::MAX.into());
                 self.ledger.cpu += millis(tally.totals.cpu);
             }
         }

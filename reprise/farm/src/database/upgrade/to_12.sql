@@ -9,3 +9,15 @@ DROP TABLE IF EXISTS marks;
 CREATE TABLE marks (
     id BIGINT PRIMARY KEY
 );
+
+CREATE TABLE old_throughput AS SELECT start, checked, failed, cpu FROM throughput;
+DROP TABLE throughput;
+CREATE TABLE throughput (
+    start   BIGINT PRIMARY KEY,
+    checked BIGINT NOT NULL,
+    failed  BIGINT NOT NULL,
+    cpu     BIGINT NOT NULL,
+    runs    BIGINT NOT NULL
+);
+INSERT INTO throughput SELECT start, checked, failed, cpu, 0 FROM old_throughput;
+DROP TABLE old_throughput;

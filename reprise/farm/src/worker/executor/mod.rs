@@ -8,6 +8,7 @@ mod handle;
 mod judge;
 mod lending;
 mod process;
+mod sample;
 mod seeds;
 mod tasks;
 

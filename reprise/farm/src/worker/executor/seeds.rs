@@ -2,6 +2,7 @@
 
 use super::corpus::CorpusLink;
 use super::process::{LeaseError, Report, is_draining};
+use super::sample::thin_out;
 use crate::api::{Assignment, FarmId, SpotCheck, Task};
 use reprise_campaign::guided::{Searcher, Shared};
 use reprise_campaign::{Goal, Mode, SeedRange};
@@ -133,6 +134,7 @@ impl CampaignSearch {
                     report.piece.unfinished.is_some() || matches!(error, RunError::Ended(_));
                 report.suspect.take_if(|_| !has_run);
             })?;
+            thin_out(&mut results, &terms.sampled);
             if let Some(seed) = seed.filter(|_| !goal.checks_seeds() && !searcher.has_credit()) {
                 results.add_guided_seed(seed);
             }

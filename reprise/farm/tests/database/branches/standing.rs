@@ -6,6 +6,7 @@ on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_users_hunts_end_with_their_last_token,
     only_its_owner_replaces_a_standing_hunt,
+    a_standing_hunt_that_failing_seeds_have_filled_goes_on_with_short_runs,
     a_standing_hunt_keeps_to_its_package,
     a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options,
 );
@@ -32,6 +33,30 @@ fn a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build(database: Te
     team.farm.db.unfollow(&user("lead"), "", "main").unwrap();
     team.push(8);
     assert!(team.standing().is_empty());
+}
+
+fn a_standing_hunt_that_failing_seeds_have_filled_goes_on_with_short_runs(database: TestDatabase) {
+    use reprise_campaign::Mode;
+    let mut team = Team::new(database);
+    let budget = Duration::from_secs(1_000_000);
+    let first = team.submit("lead", 0, |it, source| {
+        (it.priority, source.is_standing) = (Priority::Background, true);
+        (it.goal.seeds, it.goal.mode) = ("10..1000000000".parse().unwrap(), Mode::Mixed);
+        it.goal.budget = Some(budget);
+    });
+    team.work();
+    let (none, many) = (r#""seeds_ignored":0"#, r#""seeds_ignored":10000000"#);
+    let fill = format!("UPDATE progress SET state = replace(state, '{none}', '{many}')");
+    team.farm.database.execute(&fill);
+    team.work();
+    assert_eq!(team.farm.status(first).ending, Some(Ending::TooManyFailures));
+    assert_eq!(team.standing(), [0]);
+    let second = team.farm.status(team.farm.db.overview().unwrap().branches[0].campaign.unwrap());
+    assert!(!second.goal.checks_seeds() && second.goal.budget.unwrap() < budget);
+
+    team.push(1);
+    let third = team.farm.status(team.farm.db.overview().unwrap().branches[0].campaign.unwrap());
+    assert_eq!((team.standing(), third.goal.mode), (vec![1], Mode::Mixed));
 }
 
 fn a_users_hunts_end_with_their_last_token(database: TestDatabase) {
