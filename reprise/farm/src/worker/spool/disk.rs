@@ -154,7 +154,8 @@ impl Spool {
         for work_dir in list(workers) {
             // The files were listed first, so if nobody has the folder now, their writers are dead.
             let (left, marks) = (list(&work_dir.join(FOLDER)), Archive::new(&work_dir).marks());
-            if !(left.is_empty() && marks.is_empty()) && !Lock::is_held(&work_dir.join("lock")) {
+            let has_any = !left.is_empty() || !marks.is_empty();
+            if has_any && !Lock::is_held(&work_dir.join("lock")) {
                 files.extend(left);
                 self.adopt_archive(&work_dir, marks);
             }
