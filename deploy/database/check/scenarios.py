@@ -8,8 +8,10 @@ import threading
 import time
 from pathlib import Path
 
-from clients import accepts_writes
-from cluster import PASSWORD, nobody_reaps, settle, wait_for
+import psycopg2
+
+from clients import Clients, accepts_writes
+from cluster import PASSWORD, Machine, nobody_reaps, settle, wait_for
 from supervisor import certificate, web
 
 
@@ -32,6 +34,26 @@ def await_successor(*others):
 def primary_is_killed(clients, primary, *_):
     primary.kill()
     clients.progress()
+    primary.start()
+
+
+def the_role_of_an_earlier_version_gets_its_grant(clients: Clients, primary: Machine, *others: Machine) -> None:
+    def ask(machine: Machine, user: str, statement: str) -> psycopg2.extensions.cursor:
+        member = machine.member
+        connection = psycopg2.connect(host=member.host, port=member.port, user=user, password=PASSWORD, dbname="farm")
+        connection.autocommit = True
+        cursor = connection.cursor()
+        cursor.execute(statement)
+        return cursor
+
+    def has_it(machine: Machine) -> bool:
+        return ask(machine, "farm", "SELECT pg_has_role('pg_read_all_stats', 'USAGE')").fetchone()[0]
+
+    ask(primary, "postgres", "REVOKE pg_read_all_stats FROM farm")
+    assert not has_it(primary)
+    primary.kill()
+    clients.progress()
+    wait_for("the grant", lambda: all(map(has_it, others)))
     primary.start()
 
 
@@ -266,6 +288,7 @@ def strangers_hold_silent_connections(clients, *machines):
 
 ALL = [
     primary_is_killed,
+    the_role_of_an_earlier_version_gets_its_grant,
     primary_is_frozen_and_returns,
     primary_is_cut_off_and_returns,
     parts_of_the_primary_are_killed,
