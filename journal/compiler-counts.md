@@ -79,3 +79,20 @@ The three example seeds that were `history too hard` pass since [requests are to
 
 The counts were not out of date. The two slowest seeds have under 300,000 events, and about half of their time is in jobs: lookups, merges and the scrub.
 That much time for so few events suggests many restarts, but they were not counted.
+
+## Names that outlast edits
+
+At 9fe8da5a the store's counts had lost about half of their functions, and no build said so, since the check looked for one function's name.
+
+**Names.** A package with counts is now compiled with `v0` names, which leave out a function's signature. Its workspace's crates also go through a script that replaces cargo's hash of their dependencies.
+Replacing that hash for every crate was rejected: a fork and its original can share a name and a version, and rustc refuses two crates with one hash. A workspace's members always differ in name.
+
+**Staleness.** Measured on the Raft example, with fresh counts:
+
+| Measure | Fresh | The file | Against |
+|---|--:|--:|---|
+| Code, by size, whose functions the counts name, with functions that never ran kept in the file | 94% | 15.0 MB | Each training would add 3 MB to the history. |
+| The same, with only functions that ran | 42% | 2.3 MB | It depends on how much of a system a small hunt runs, so no one limit fits. |
+| **Counted functions that the build still has** | 46% | 2.3 MB | It depends on how much the compiler inlines, which varies less. |
+
+None of them sees a function whose body has changed under the same name.

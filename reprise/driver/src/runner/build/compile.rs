@@ -9,7 +9,8 @@ use super::slot::Slot;
 use super::tracer::{self, Traced};
 use super::training::{COUNTS, Counts};
 use super::workspace::{TARGET, Workspace};
-use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources, unportable};
+use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources};
+use super::{stable_names, unportable};
 use cargo_config2::Config;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -72,15 +73,17 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
     let wants_counts = !is_counting && source.mode != Mode::Debuggable;
     let counts = if wants_counts { Counts::of(&workspace, &output_directory)? } else { None };
     let mut flags = flags(&config, &names)?;
-    flags.extend(
-        counts
-            .iter()
-            .flat_map(Counts::flags)
-            .chain(is_counting.then(|| "-Cprofile-generate".into())),
-    );
+    flags.extend(counts.iter().flat_map(Counts::flags));
+    flags.extend(is_counting.then(|| "-Cprofile-generate".into()));
+    let needs_stable_names = is_counting || counts.is_some();
+    flags.extend(needs_stable_names.then(|| stable_names::FLAG.into()));
     let scripts = ScriptReads { workspace: &workspace, output_directory: &output_directory };
     let is_traced = copy.is_some() || (scripts.has_scripts() && tracer::is_possible());
     let mut cargo = cargo(source, &config, &workspace, &flags, &output_directory, is_traced);
+    // A workspace that has a wrapper of its own keeps it.
+    if needs_stable_names && config.build.rustc_workspace_wrapper.is_none() {
+        stable_names::wrap(&mut cargo, &slot.directory)?;
+    }
     let Profile(profile, _) = Profile::of(source.mode);
     let path = output_directory.join(TARGET).join(profile).join(&workspace.binary);
     let begin_check = |copy| PatchCheck::begin(copy, &workspace, &output_directory);

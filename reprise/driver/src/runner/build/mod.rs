@@ -20,6 +20,7 @@ mod script_reads;
 mod site;
 mod slot;
 mod sources;
+mod stable_names;
 mod steps;
 mod symbols;
 mod tracer;

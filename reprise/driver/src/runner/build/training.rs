@@ -6,8 +6,10 @@ use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, compile};
 use cargo_config2::Config;
 use object::{Object, ObjectSymbol};
+use std::collections::BTreeSet;
 use std::fs::{self, Permissions};
 use std::io::ErrorKind;
+use std::ops::Bound::{Included, Unbounded};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -15,6 +17,11 @@ use std::process::{Command, Stdio};
 /// The file's name, beside the package's manifest.
 pub const COUNTS: &str = "reprise.profdata";
 const MERGER: &str = "llvm-profdata";
+/// How the symbols of Rust functions begin.
+const RUST: &str = "_R";
+/// Counts are out of date if a build has fewer of their functions than this. It has about 45% of
+/// fresh ones, since the rest are inlined or belong to the other mode.
+const FOUND_PERCENT_MIN: usize = 33;
 
 /// Counts what both kinds of build do in a small hunt, and gives the path of the new file.
 pub fn train(source: &Source) -> Result<PathBuf, BuildError> {
@@ -29,7 +36,7 @@ pub fn train(source: &Source) -> Result<PathBuf, BuildError> {
         let raw = path.with_extension("profraw");
         run(Command::new(&path).arg("train").env("LLVM_PROFILE_FILE", &raw)).map(|()| raw)
     };
-    // Cargo's profile is part of every function's name, so neither can use the other's counts.
+    // The two inline differently before they count, so neither can use all of the other's counts.
     merge.args([count(Mode::Incremental)?, count(Mode::Optimised)?]);
     let (merged, path) = (scratch.path().join(COUNTS), workspace.folder.join(COUNTS));
     run(merge.arg("-o").arg(&merged))?;
@@ -111,12 +118,34 @@ impl Counts {
         ]
     }
 
-    /// Whether they know the executable's functions, all of which get new names with another
-    /// compiler or other dependencies. One that every build has stands for the rest.
+    /// Whether the executable still has enough of the functions that they name.
     pub fn fit(&self, executable: &[u8]) -> bool {
         let Ok(file) = object::File::parse(executable) else { return true };
-        let names = file.symbols().filter_map(|symbol| symbol.name().ok()?.split(".llvm.").next());
-        let mut handlers = names.filter(|name| name.contains("reprise..run..erased..Processes"));
-        handlers.any(|name| memchr::memmem::find(&self.bytes, name.as_bytes()).is_some())
+        let symbols = file.symbols().filter_map(|symbol| symbol.name().ok());
+        found_percent(&self.bytes, symbols) >= FOUND_PERCENT_MIN
     }
+}
+
+/// The share of the counted Rust functions that are among these symbols.
+fn found_percent<'a>(counts: &[u8], symbols: impl Iterator<Item = &'a str>) -> usize {
+    // The file has each name as plain text. Binary data follows it, and may look like more letters.
+    let words = counts.split(|byte| !byte.is_ascii_alphanumeric() && *byte != b'_');
+    let counted: BTreeSet<&[u8]> = words.filter(|word| word.starts_with(RUST.as_bytes())).collect();
+    let counted_as = |symbol: &str| {
+        // LLVM adds suffixes, such as `.llvm.123` and `.cold`.
+        let name = symbol.split('.').next()?.as_bytes();
+        let next = counted.range::<[u8], _>((Included(name), Unbounded)).next()?;
+        next.starts_with(name).then_some(*next)
+    };
+    let found: BTreeSet<&[u8]> =
+        symbols.filter(|symbol| symbol.starts_with(RUST)).filter_map(counted_as).collect();
+    100 * found.len() / counted.len().max(1)
+}
+
+#[test]
+fn a_counted_function_is_found_once_whatever_surrounds_its_name() {
+    let counts = b"\0_RNvC1a4keptX\x07\0unit;_RNvC1a5inner\0_RNvC1a4gone\0_RNvC1a4lost\0";
+    let symbols = ["_RNvC1a4kept", "_RNvC1a4kept.cold", "_RNvC1a5inner.llvm.7", "_RNvC1a3new", "_"];
+    assert_eq!(found_percent(counts, symbols.into_iter()), 50);
+    assert_eq!(found_percent(b"", symbols.into_iter()), 0);
 }

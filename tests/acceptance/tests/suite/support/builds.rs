@@ -92,12 +92,11 @@ fn every_fixture_compiles() {
     use Build::*;
     isolated(|t| {
         // Each group shares compiled dependencies, if its builds are made one after another.
-        let groups: [&[Build]; 6] = [
+        let groups: [&[Build]; 5] = [
             &[Clean],
             &[Common, Two, HalfFixed],
             &[Chainkv],
-            &[ChainkvLongLease],
-            &[ChainkvLeak],
+            &[ChainkvLongLease, ChainkvLeak],
             &[Testbed],
         ];
         std::thread::scope(|scope| {
@@ -133,9 +132,10 @@ impl Case {
         })
     }
 
-    /// The prefix of a command that runs in that package.
+    /// The prefix of a command that runs in that package. Tests link it often, and optimising at
+    /// link time would compile the whole simulator again each time. The store's builds cover that.
     pub fn inside(&self, place: &str) -> String {
-        format!("-u CARGO_TARGET_DIR -C {}", self.package(place))
+        format!("-u CARGO_TARGET_DIR -C {} CARGO_PROFILE_REPRISE_LTO=false", self.package(place))
     }
 
     pub fn patch(&self, build: Build) -> String {
@@ -171,7 +171,10 @@ impl Case {
                 _ if build.edits().1.is_empty() => String::new(),
                 _ => format!("--patch={}", self.patch(build)),
             };
-            let words = format!("build --optimised {choice} --state={}/state", shared());
+            // Tests compare the IDs of these. The rest share what the zoo has compiled.
+            let is_compared = build.is_tickets() || build == Build::Chainkv;
+            let mode = if is_compared { "--optimised" } else { "" };
+            let words = format!("build {mode} {choice} --state={}/state", shared());
             fs::copy(self.start_reprise(&prefix, words).answer(0)["path"].text(), path).unwrap();
         })
     }
