@@ -491,18 +491,26 @@ fn a_blank_member_may_leave_an_unfinished_recovery_unless_it_is_the_last_intact_
 }
 
 #[test]
-fn a_replaced_machine_excuses_a_wait_only_until_a_chain_without_it_is_known_to_have_committed() {
+fn a_replaced_machine_excuses_a_wait_only_while_a_roll_asks_for_it_in_vain() {
     use chainkv_core::{Origin, Roll, Seat, Status, Wait};
     let epoch = |counter| Epoch { counter, ..Epoch::default() };
     let lineage = LineageId::default();
-    for (named_in, is_member, is_excused) in
-        [(1, true, false), (2, true, true), (3, true, true), (3, false, false)]
-    {
+    // The last chain that is known to have committed is that of epoch 2.
+    for (named_in, is_member, is_on_roll, has_signed, is_excused) in [
+        (1, true, true, false, false),
+        (2, true, true, false, true),
+        (3, true, true, false, true),
+        (3, false, true, false, false),
+        (3, true, false, false, false),
+        (3, true, true, true, false),
+    ] {
         let mut chains = Chains::default();
         let process = Member { node: NodeId(4), boot: BootId(1) };
         chains.named.push(Naming { process, epoch: epoch(named_in), lineage, is_member });
-        let roll = Roll { lineage, origin: Origin::Commit(epoch(2)), signatures: Vec::new() };
-        let seat = Seat { rolls: vec![roll], ..Seat::default() };
+        let signatures = Vec::from_iter(is_on_roll.then_some((process, epoch(named_in))));
+        let roll = Roll { lineage, origin: Origin::Commit(epoch(2)), signatures };
+        let signed = Vec::from_iter(has_signed.then_some((process.boot, epoch(named_in))));
+        let seat = Seat { signed, rolls: vec![roll] };
         let mut waits = super::Waits::default();
         (0..5).for_each(|node| {
             waits.heard(NodeId(node), Some((Status::default(), Some(seat.clone()))))

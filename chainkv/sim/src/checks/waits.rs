@@ -7,7 +7,7 @@
 use super::Chains;
 use super::chains::Naming;
 use super::lineages::Lineages;
-use chainkv_core::{Lineage, NODES, Origin, Roll, Seat, Status, Wait};
+use chainkv_core::{Lineage, Member, NODES, Origin, Roll, Seat, Status, Wait};
 use reprise::NodeId;
 
 /// Each running process's latest heartbeat since faults stopped, for what its disk and its seat hold.
@@ -39,7 +39,8 @@ impl Waits {
         self.rolls().any(is_foreign)
     }
 
-    /// Whether a machine that is gone was picked for a chain, and no later chain is known to have served.
+    /// Whether a machine that is gone was picked for a chain, no later chain is known to have served, and the
+    /// seats that are here show that its own is missing.
     fn lacks_machine(&self, chains: &Chains) -> bool {
         let Some(lineage) = self.nodes().next().map(|(_, status)| status.lineage.id) else {
             return false;
@@ -56,11 +57,33 @@ impl Waits {
             self.rolls().any(|roll| roll.lineage == naming.lineage)
                 && !(is_ancestor && matches!(origin, Origin::Commit(_)))
         };
-        chains.namings_of_replaced().any(|naming| naming.is_member && is_open(naming))
+        // If no seat can show where its roll begins, any earlier member may be the one that is needed.
+        let is_any_needed = origin == Origin::Unproven && self.seats().count() == NODES;
+        chains.namings_of_replaced().any(|naming| {
+            naming.is_member
+                && is_open(naming)
+                && (is_any_needed || self.is_on_a_roll(naming))
+                && self.lacks_signature(naming.process)
+        })
+    }
+
+    fn is_on_a_roll(&self, naming: &Naming) -> bool {
+        let mut rolls = self.rolls().filter(|roll| roll.lineage == naming.lineage);
+        rolls.any(|roll| roll.signatures.contains(&(naming.process, naming.epoch)))
+    }
+
+    /// Whether the process's node has shown a seat, in which that process has never signed.
+    fn lacks_signature(&self, process: Member) -> bool {
+        let Some((_, Some(seat))) = &self.0[process.node.index()] else { return false };
+        seat.signed.iter().all(|&(boot, _)| boot != process.boot)
+    }
+
+    fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.0.iter().flatten().flat_map(|(_, seat)| seat)
     }
 
     fn rolls(&self) -> impl Iterator<Item = &Roll> {
-        self.0.iter().flatten().flat_map(|(_, seat)| seat).flat_map(|seat| &seat.rolls)
+        self.seats().flat_map(|seat| &seat.rolls)
     }
 
     fn has_three_voters(&self, chains: &Chains) -> bool {

@@ -1,7 +1,7 @@
 //! Five go on with an old copy in the place of the only intact directory, which then returns.
 //!
 //! Either an operator has ordered that, or the copy had its original's seat, as an image does. The store
-//! cannot serve both sides' writes then, but it must destroy neither.
+//! cannot serve both sides' writes then, but it must destroy neither. After an order, the original yields.
 
 use crate::lab::{ALL, Lab};
 use crate::waits::{assert_waits, read_superseded};
@@ -102,7 +102,12 @@ impl Parted {
             lab.recover(&ALL);
         }
         lab.await_chain(&ALL);
-        let (other, holders) = match lab.get(2, "key").as_str() {
+        let served = lab.get(2, "key");
+        // Only an image leaves it open which side is the true one.
+        if self.stand_in != ORIGINAL {
+            assert_eq!(served, "later", "the original has undone a recovery");
+        }
+        let (other, holders) = match served.as_str() {
             "later" => ("acknowledged", ORIGINAL..ORIGINAL + 1),
             "acknowledged" => ("later", 0..ORIGINAL),
             served => panic!("{served} is served"),
