@@ -10,7 +10,7 @@ Both now use one record, `Departure`, which a run lists in its outcome. Where a 
 | A long machine of tail calls is a hang after 8.6 billion turns. | The rule searched the loop's data for a way out, which fails if the address is computed. | The rule is gone. Such a loop ends, or is `unsupported` after 34 billion turns. |
 | A child of `vfork` shares only 4 KiB with a parent that has threads. | Doubting every store of the child would doubt each `posix_spawn`, which sets `errno`. Copying its stores back needs a third copy of the memory. | The parent lends all its memory, and its other threads wait. Only a child that waits is a departure. |
 | TIME_WAIT outlasts a reset, and three rare calls on sockets differ. | | The first is emulated, and the others are `unsupported`. |
-| Faults strike before a hidden `setup_complete`. | See below. | The trial run waits for it. |
+| Faults strike before a hidden `setup_complete`. | See below. | The trial run waits for it, or the first failure does. |
 
 ## Reads of patches
 
@@ -25,6 +25,14 @@ That run's verdict is not used, so a flaw in the watching cannot hide a bug. A r
 
 ## A late `setup_complete`
 
-Only a run without faults can show that the call would have come. Making one of `ready_within` before each first finding would cost four times a whole run: by our earlier figures about 16 s of CPU for etcd,
-and 80 s for ZooKeeper. We did not build that. The trial run now waits for any system until it has had 20,000 events, where it waited only for one that had yet to serve.
-A program that is busier than that, and whose files nowhere hold the SDK's name, must still say `setup_complete = true`.
+Only a run without faults can show that the call would have come. The trial run waits for any system until it has had 20,000 events, and for one whose files name an SDK until `ready_within`.
+
+That left a busy program whose files nowhere hold the SDK's name.
+
+| Option | Cost |
+|---|---|
+| Every trial waits for `ready_within` | Four whole runs for each build: by our earlier figures about 16 s of CPU for etcd, and 80 s for ZooKeeper. |
+| Search the programs' memory for the name | It misses a program that loads its SDK just before the call. |
+| **Make that long run at a build's first failure with faults** | Chosen. A hunt that passes pays nothing, and one that fails pays less than for its shrinking. The ready-made clients and test commands stay idle in it. |
+
+If the call comes, the failure is `unsupported`, and its summary has the line to add.

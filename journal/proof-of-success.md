@@ -17,7 +17,9 @@ The default faults last 15 s and `kill_after` is 30 s, so the second half is nea
 
 A node that is stopping is no longer sent the signal again, as no supervisor does. A shell ran its 20-second handler once for each, and was called hung.
 
-We considered putting SIGKILL off until the node has had `kill_after` without faults. That would be exact, but a long run with constant faults would never kill a node.
+That old rule let a hang pass whenever it needed a fault, or a pause cost the node one of its looks. So SIGKILL is now put off until the stop can be judged.
+We had first rejected that, since a long run with constant faults would never kill a node. But only a node that still has not stopped is concerned, crashes kill it all the same, and it is a finding if it goes on so.
+The setting `await_stops` does this. The default profile turns it on, and a plan that does not name it is killed on time as before.
 
 ## Exits
 
@@ -40,6 +42,20 @@ A lack of input still fails a run, since a client that is stuck on an old connec
 
 We first deleted the recognition of errors altogether. A test then showed a new false pass: its client reaches its assertion after any reply, and its server gives only HTTP 503.
 So the start of a session's latest reply is still read, but it can only reject a proof, and never be one. The timers and the rules for pieces of replies are gone.
+
+### Errors that reprise does not know
+
+A client that reached an assertion after an error of any other protocol still proved recovery. Two such clients are ordinary: one marks its error path as reachable, and one asserts "an error, or the right value" before its `sometimes` for a success.
+
+| Option | Result |
+|---|---|
+| Accept only an assertion that the description names | Sound, but every existing workload would stop passing. |
+| Demand every assertion of the trial's end | A rare `sometimes` would lengthen every run, and one that depends on the data would leave it undecided. |
+| Garble replies in the trial, and see whether the client notices | It shows that a client rejects garbage, and not that it rejects a well-formed error. |
+| **Demand one of the trial's assertions, a `sometimes` if there was one, after a reply that begins like the trial's** | Chosen. Any other proof leaves the run `unsupported`, so a wrong guess blames nobody. |
+
+A place in a reply counts only if the trial saw eight replies for each word there, so values and IDs decide nothing.
+What is left cannot be decided from outside: the errors look like answers, as under TLS, and the client treats both alike.
 
 ## Keys
 

@@ -18,11 +18,15 @@ Its first run came after the fixes of linux-10 to 19, and 562 of 800 seeds still
 | `FIONREAD` on a pipe's writing end gave zero. | It gives what the pipe holds. |
 | `link` and `rename` chose another of two errors that both applied. | They check in Linux's order. |
 | `link` and `symlink` left the directory's time alone. | They move it. |
+| After a failed `connect`, `getsockname` gave port zero. | It gives the port that the attempt had. |
+| `shutdown` before `connect` had no effect on `poll`, and failed on a Unix socket. | The socket reads as ended, and a Unix socket's call succeeds. |
+| `shutdown(SHUT_WR)` closed a listener. | It does nothing. |
+| `shutdown` let a handshake go on. | It resets the connection. |
 
 Writing it showed one more: a Unix socket was known by its path, so it did not follow a rename. It is now known by its inode.
 
 ## What it leaves out
 - **Nagle's algorithm and delayed acknowledgements** made 15 of 1,500 seeds differ by timing alone, so its sockets have `TCP_NODELAY`.
-- **A TCP socket that is used again after `connect` has reported a failure.** Linux gave `EINVAL` for some such calls, and POSIX leaves them open.
+- **`listen` after a failed `connect`, and any new use of a socket that was shut down without a connection.** Linux 7.3 refuses several of these with `EINVAL`, and POSIX leaves them open. Each is `unsupported`.
 - **One IPv6 socket that talks to both families,** a connection to itself, and two connections with the same two addresses. Each is [`unsupported`](doubted-failures.md).
 - **A port whose TIME_WAIT a reset has ended early,** since that depends on timing. A test of its own compares it.

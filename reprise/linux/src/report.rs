@@ -1,5 +1,6 @@
 //! What a process tells the system's checks, through `Instruments::emit`.
 
+use crate::Reply;
 use std::cell::Cell;
 use std::fmt;
 use std::rc::Weak;
@@ -35,11 +36,13 @@ pub enum Report {
         reason: String,
     },
     /// It has read bytes that another machine sent. This is reported at most ten times a second.
-    Received,
+    Received(Reply),
     /// A [spawned](crate::Spawn) command has read bytes from a socket, whichever machine sent them.
     CommandReceived {
         /// The tag that it was given.
         tag: u32,
+        /// How they begin.
+        reply: Reply,
     },
     /// It has asked the tester for a choice.
     Chose,
@@ -154,9 +157,8 @@ pub const HISTORY_PREFIX: &str = "history: ";
 pub struct Writer {
     /// The tag of the [spawned](crate::Spawn) command that it is part of.
     pub command: Option<u32>,
-    /// Whether its session has read bytes from another machine, or from any socket if it is a command,
-    /// and the latest are not known to be an error.
-    pub follows_reply: bool,
+    /// What its session last read from another machine, or from any socket if it is a command.
+    pub reply: Option<Reply>,
 }
 
 /// What is known of where a line's words come from.

@@ -19,6 +19,20 @@ pub struct Departure {
 }
 
 impl Departure {
+    /// The setting under which a run of executables only waits for an SDK's `setup_complete`. If that
+    /// comes, the run ends with the name of [`Departure::late_set_up`] as its symptom.
+    pub const WATCH_FOR_SET_UP: &str = "watch_for_set_up";
+
+    /// A failing run lists this if its trial run did not wait for as long as a set-up may take. It
+    /// holds only if a run with [`Departure::WATCH_FOR_SET_UP`] says so.
+    pub fn late_set_up() -> Departure {
+        Departure::new(
+            "faults before `setup_complete`",
+            "Without faults a program calls `setup_complete` after the trial run's end, and faults \
+             did not wait for that. Add `setup_complete = true` to the description.",
+        )
+    }
+
     /// A departure with this name and reason.
     pub fn new(name: impl Into<String>, reason: impl Into<String>) -> Departure {
         Departure { name: name.into(), reason: reason.into() }

@@ -2,6 +2,7 @@
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
 use crate::checks::recovery::Witness;
+use crate::checks::replies::UsualReplies;
 use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
@@ -100,6 +101,10 @@ pub struct Trial {
     pub served_templates: BTreeSet<String>,
     /// What could prove, at the end, that the system still served.
     pub witnesses: BTreeSet<Witness>,
+    /// The messages of the assertions by which each did so.
+    pub proofs: BTreeSet<(Witness, String)>,
+    /// How the clients' late replies began.
+    pub replies: UsualReplies,
     /// The keys that they wrote.
     #[serde(skip)]
     pub keys: BTreeSet<String>,
@@ -112,6 +117,8 @@ pub struct Trial {
     /// Whether any of them may use an SDK, and whether any called its `setup_complete`.
     pub uses_sdk: bool,
     pub completed_setup: bool,
+    /// Whether it stopped waiting for that call before `ready_within` was up.
+    pub may_miss_set_up: bool,
     /// Whether any took a choice from the tester.
     pub chose: bool,
     /// The shapes of the errors that they logged, which are therefore harmless.

@@ -3,6 +3,7 @@
 use crate::checks::liveness::LIVENESS;
 use crate::loaded::loaded;
 use reprise::{ClientEvent, Clients, Inspector, NodeId, Setup, Span, Violation};
+use reprise_plan::Departure;
 use std::collections::BTreeSet;
 
 /// The setting that makes a run wait for the first call to succeed.
@@ -57,14 +58,18 @@ pub fn stated_conditions(description: &crate::description::Description) -> BTree
 
 pub struct Readiness {
     awaited: BTreeSet<Condition>,
+    /// Whether the run is made only to see if `setup_complete` comes.
+    is_watching: bool,
 }
 
 impl Readiness {
     pub fn new(setup: &Setup<'_>, has_first_command: bool) -> Readiness {
         let mut awaited = stated_conditions(&loaded().description);
         awaited.extend((setup.settings[WAIT_FOR_SERVICE] > 0).then_some(Condition::Served));
+        let is_watching = setup.settings[Departure::WATCH_FOR_SET_UP] > 0;
+        awaited.extend(is_watching.then_some(Condition::SetupComplete));
         awaited.extend(has_first_command.then_some(Condition::FirstCommand));
-        Readiness { awaited }
+        Readiness { awaited, is_watching }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -83,6 +88,15 @@ impl Readiness {
 
     pub fn meet(&mut self, condition: Condition) {
         self.awaited.remove(&condition);
+    }
+
+    pub fn complete_set_up(&mut self) -> Result<(), Violation> {
+        self.meet(Condition::SetupComplete);
+        if !self.is_watching {
+            return Ok(());
+        }
+        let Departure { name, reason } = Departure::late_set_up();
+        Err(Violation::new(Violation::UNSUPPORTED, &name, reason))
     }
 
     pub fn read_line(&mut self, node: NodeId, line: &str) {

@@ -231,12 +231,13 @@ fn withholding_the_fault_that_shows_a_bug_is_no_fix() {
     assert!(run(&workdir, 3, &verify)["before"]["failed"].as_u64().unwrap() >= 20);
 }
 
-/// A node that serves with this pause between its calls, and hides a `setup_complete` that comes late.
-fn serving_before_its_set_up(pause: &str) -> Workdir {
+/// A node that serves while it runs this command, and hides a `setup_complete` that comes late.
+fn serving_before_its_set_up(meanwhile: &str) -> Workdir {
     let late = r#"sleep 100; it=thesis; echo "{\"anti${it}_setup\":{\"status\":\"complete\"}}" 3>done >/dev/anti$it"#;
     let workdir = system("not_placeholders = ['it']", late, "test -e done || kill -ABRT $$");
-    let serve =
-        format!("(while :; do echo history: 1 read k; echo history: 1 ok nil; {pause}; done) &");
+    let serve = format!(
+        "{meanwhile} & (while :; do echo history: 1 read k; echo history: 1 ok nil; sleep 1; done) &"
+    );
     let file = workdir.read("reprise.toml");
     workdir
         .write("reprise.toml", &file.replace("if [ ! -e a ]", &format!("{serve} if [ ! -e a ]")));
@@ -245,11 +246,22 @@ fn serving_before_its_set_up(pause: &str) -> Workdir {
 
 #[test]
 fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
-    run(&serving_before_its_set_up("sleep 1"), 0, HUNT);
+    run(&serving_before_its_set_up(":"), 0, HUNT);
 }
 
 #[test]
-#[should_panic(expected = "SIGABRT")]
-fn known_issue_faults_strike_before_a_hidden_set_up_has_ended_if_the_system_is_busy() {
-    run(&serving_before_its_set_up("sleep 0.001"), 0, "hunt --seeds 0..1 --jobs 1 --no-shrink");
+fn a_busy_system_is_not_blamed_for_faults_that_strike_before_its_hidden_set_up() {
+    const ONE_SEED: &str = "hunt --seeds 0..1 --jobs 1 --no-shrink";
+    let workdir = serving_before_its_set_up("/busy");
+    crate::compile_source(&workdir, "int main() { for (;;) usleep(500); }", &["-w", "-o", "busy"]);
+    let file =
+        workdir.read("reprise.toml").replace("read_only = {", "read_only = { '/busy' = 'busy',");
+    workdir.write("reprise.toml", &file);
+    let doubted = &run(&workdir, 2, ONE_SEED)["findings"][0];
+    assert!(text(&doubted["summary"]).contains("`setup_complete = true`"), "{doubted}");
+
+    workdir.write("reprise.toml", &format!("setup_complete = true\n{file}"));
+    run(&workdir, 0, ONE_SEED);
+    workdir.write("reprise.toml", &file.replace("it=thesis", "it=dote"));
+    assert_eq!(run(&workdir, 1, ONE_SEED)["findings"][0]["property"], "program_crash");
 }

@@ -111,6 +111,24 @@ fn a_hang_in_only_some_stops_is_a_finding_although_a_timer_runs() {
 }
 
 #[test]
+fn a_stop_that_faults_overlap_is_judged_once_they_are_over() {
+    let pause = json!({ "at": "2500ms", "lasts": "3s", "target": "all", "do": "pause" });
+    let stall = json!({ "at": "2500ms", "lasts": "9s", "target": "all", "do": "disk_stall" });
+    for fault in [pause, stall] {
+        for (end, status) in [("sleep 999", 1), ("exit", 0)] {
+            let handler = format!("sleep 1; echo >saved; sync saved; {end}");
+            let workdir = stopping("kill_after = '4s'", &handler);
+            let mut plan = run(&workdir, 0, "plan 1");
+            plan["calm_at"] = json!("12s");
+            plan["faults"] = json!([{ "at": "2s", "target": "all", "do": "terminate" }, fault]);
+            workdir.write("plan.json", &plan.to_string());
+            let symptom = run(&workdir, status, "replay plan.json")["violation"]["symptom"].take();
+            assert_eq!(symptom == "sh does not stop", status == 1, "{fault}");
+        }
+    }
+}
+
+#[test]
 fn a_server_may_wait_for_its_clients_but_must_stop_once_they_are_gone() {
     let source = r#"#include <netinet/in.h>
         volatile int is_asked;

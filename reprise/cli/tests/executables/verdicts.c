@@ -39,10 +39,12 @@ static void patient_client(void) {
     }
 }
 
-static void assert_true(void) {
+static void meet(const char *kind, const char *message) {
     dprintf(open(getenv("ANTITHESIS_SDK_LOCAL_OUTPUT"), O_WRONLY), "{\"antithesis_assert\":{\"hit\":true,"
-            "\"must_hit\":true,\"assert_type\":\"always\",\"message\":\"fine\",\"condition\":true}}\n");
+            "\"must_hit\":true,\"assert_type\":\"%s\",\"message\":\"%s\",\"condition\":true}}\n", kind, message);
 }
+
+static void assert_true(void) { meet("always", "fine"); }
 
 // It asks for a byte again and again. Its name says how it shows a reply, and whether it gives up.
 static void ask(void) {
@@ -59,6 +61,8 @@ static void ask(void) {
         if (is_served && strstr(name, "prints")) puts("history: 1 read k\nhistory: 1 ok nil");
         if (is_served && strstr(name, "asserts_once_served") && !replies++) assert_true();
         if (strstr(name, "asserts_once_tried") && !replies++) assert_true();
+        if (strstr(name, "asserts_each_outcome")) meet("always", is_served ? "fine" : "it failed cleanly");
+        if (strstr(name, "asserts_success_sometimes")) assert_true(), is_served ? meet("sometimes", "served") : 0;
         if (strstr(name, "closes_late")) usleep(1100000);
         close(connection);
     }

@@ -447,6 +447,20 @@ fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history()
     assert_eq!(replying("+OK", "-LOADING still", 1), "no replies");
     replying("HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", 0);
     replying("-NOAUTH log in", "-NOAUTH log in", 2);
+    for (before, after) in
+        [("yes", "busy"), ("ok: true", "ok: false"), ("HTTP/1.1 200 OK", "HTTP/1.1 429 Later")]
+    {
+        assert_eq!(replying(before, after, 2), "recovery in doubt");
+    }
+}
+
+#[test]
+fn only_an_assertion_that_a_success_reaches_without_faults_proves_recovery() {
+    for client in ["ask_asserts_each_outcome", "ask_asserts_success_sometimes"] {
+        hunt(&asking("server", client), 0);
+        let hunt = hunt(&asking("server_errs_after_restart", client), 2);
+        assert_eq!(hunt["findings"][0]["symptom"], "recovery in doubt", "{client}");
+    }
 }
 
 #[test]

@@ -21,7 +21,7 @@ mod paths;
 mod permissions;
 mod poll;
 mod quotations;
-mod replies;
+pub(crate) mod replies;
 mod root_file;
 mod sdk;
 mod shared_mappings;

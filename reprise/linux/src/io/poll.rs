@@ -146,7 +146,10 @@ impl Running<'_> {
                 readable_if(is_ready)
             }
             Kind::Ring(_) => readable_if(self.completions(id).is_ok_and(|it| it > 0)) | EPOLLOUT,
-            Kind::Unconnected => EPOLLOUT | EPOLLHUP,
+            Kind::Unconnected => match self.socket_at(id).shut_early {
+                [true, _] => EPOLLOUT | EPOLLHUP | EPOLLIN | libc::EPOLLRDHUP,
+                [false, _] => EPOLLOUT | EPOLLHUP,
+            },
             Kind::Output(_) => EPOLLOUT,
             _ => EPOLLIN | EPOLLOUT,
         };

@@ -15,6 +15,12 @@ use std::net::{IpAddr, SocketAddr};
 /// The simulator gives connections higher ports than these.
 const AUTOMATIC_PORTS: std::ops::Range<u16> = 20_000..30_000;
 
+#[derive(Clone, Copy)]
+pub(super) enum Use {
+    Connecting,
+    Listening,
+}
+
 #[derive(Clone)]
 pub(super) struct Socket {
     pub family: i32,
@@ -24,6 +30,10 @@ pub(super) struct Socket {
     pub peer: Option<Address>,
     /// What `bind` was asked for, which outlives a connection.
     pub bound: Option<SocketAddr>,
+    /// What a TCP socket has ceased to do, and on which port. `getsockname` still reports that.
+    pub former_use: Option<(Use, u16)>,
+    /// Whether `shutdown` has been tried on its input and on its output, while it had no connection.
+    pub shut_early: [bool; 2],
     /// The inode that stands for a Unix socket's name.
     pub file: Option<u64>,
     /// Whether it is a Unix socket that a listener made.
@@ -49,6 +59,8 @@ impl Socket {
             local: None,
             peer: None,
             bound: None,
+            former_use: None,
+            shut_early: [false; 2],
             file: None,
             is_accepted: false,
             credentials: [0, u32::MAX, u32::MAX],
@@ -100,6 +112,23 @@ impl Socket {
     /// Forgets its peer, and whatever part of its address `bind` did not name.
     pub fn disconnect(&mut self) {
         (self.local, self.peer) = (self.bound.map(Address::Ip), None);
+    }
+
+    /// The same for TCP.
+    pub fn end_use(&mut self, ended: Use) {
+        self.former_use = Some((ended, self.local_ip().map_or(0, |local| local.port())));
+        self.shut_early = [false; 2];
+        self.disconnect();
+    }
+
+    /// Only a second `connect` does the same on all kernels. And Linux keeps an early `shutdown` in
+    /// force although it has failed, but only some calls heed it.
+    fn check_reuse(&self, next: Use) -> std::result::Result<(), Stop> {
+        match (self.shut_early, self.former_use, next) {
+            ([false, false], None, _) => Ok(()),
+            ([false, false], Some((Use::Connecting, _)), Use::Connecting) => Ok(()),
+            _ => unsupported("a socket that has been shut down, or has failed to connect"),
+        }
     }
 
     fn has_name(&self) -> bool {
@@ -340,7 +369,7 @@ impl Running<'_> {
         let id = self.socket_of(descriptor)?;
         self.socket_at(id).backlog = backlog.min(BACKLOG_MAX);
         match self.io.kind(id) {
-            Kind::Unconnected => {}
+            Kind::Unconnected => self.socket_at(id).check_reuse(Use::Listening)?,
             Kind::Listener(_) => return Ok(0),
             Kind::Udp(_) => return fail(EOPNOTSUPP),
             _ => return fail(EINVAL),
@@ -378,6 +407,7 @@ impl Running<'_> {
         let id = self.socket_of(descriptor)?;
         let (address, is_unix) =
             (self.read_address(pointer, length), self.socket_at(id).family == AF_UNIX);
+        self.socket_at(id).check_reuse(Use::Connecting)?;
         match (self.kernel.io.kind(id), address) {
             // An unspecified family dissolves the association.
             (Kind::Udp(_), Err(EAFNOSUPPORT)) => {
@@ -405,10 +435,15 @@ impl Running<'_> {
 
     pub fn shutdown(&mut self, descriptor: i32, how: i32) -> Answer {
         let id = self.socket_of(descriptor)?;
+        if !(libc::SHUT_RD..=libc::SHUT_RDWR).contains(&how) {
+            return fail(EINVAL);
+        }
         let (input, output) = (how != libc::SHUT_WR, how != libc::SHUT_RD);
+        let is_unix = self.socket_at(id).family == AF_UNIX;
         match self.io.kind(id) {
             Kind::Tcp(_) => self.shut_down_connection(id, input, output)?,
             Kind::Channel(_) => self.shut_down_channel(id, input, output),
+            Kind::Listener(_) if !input => {}
             // This is the usual way to end another thread's `accept`.
             kind @ Kind::Listener(_) => {
                 if let Kind::Listener(waiting) = std::mem::replace(kind, Kind::Unconnected) {
@@ -416,6 +451,9 @@ impl Running<'_> {
                         self.reset_unaccepted(connection);
                         self.release(connection);
                     }
+                }
+                if !is_unix {
+                    self.socket_at(id).end_use(Use::Listening);
                 }
                 self.update_listeners();
                 self.notify(id);
@@ -427,7 +465,12 @@ impl Running<'_> {
                 self.notify(id);
                 self.socket_at(id).peer.as_ref().ok_or(ENOTCONN)?;
             }
-            _ => return fail(ENOTCONN),
+            _ => {
+                let shut = &mut self.socket_at(id).shut_early;
+                *shut = [shut[0] || input, shut[1] || output];
+                self.notify(id);
+                return if is_unix { Ok(0) } else { fail(ENOTCONN) };
+            }
         }
         Ok(0)
     }
@@ -441,11 +484,18 @@ impl Running<'_> {
     ) -> Answer {
         let id = self.socket_of(descriptor)?;
         let is_unconnected = matches!(self.io.kind(id), Kind::Tcp(_)) && !self.is_connected(id);
-        let Socket { family, local, peer, .. } = self.socket_at(id).clone();
-        let address = match of_peer {
+        let Socket { family, local, peer, former_use, .. } = self.socket_at(id).clone();
+        let mut address = match of_peer {
             true => peer.filter(|_| !is_unconnected).ok_or(ENOTCONN)?,
             false => local.unwrap_or(Address::unspecified(family)),
         };
+        if let Address::Ip(own) = &mut address
+            && !of_peer
+            && own.port() == 0
+            && let Some((_, former_port)) = former_use
+        {
+            own.set_port(former_port);
+        }
         self.write_address(pointer, length, &address, family)?;
         Ok(0)
     }

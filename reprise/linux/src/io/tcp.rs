@@ -2,7 +2,7 @@
 
 use super::addresses::{Address, Route, on_network_of};
 use super::replies::Reply;
-use super::sockets::Socket;
+use super::sockets::{Socket, Use};
 use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
@@ -231,7 +231,7 @@ impl Running<'_> {
         let (error, failed) = (self.take_socket_error(id), *self.connection(id));
         self.close_connection(failed);
         *self.io.kind(id) = Kind::Unconnected;
-        self.socket_at(id).disconnect();
+        self.socket_at(id).end_use(Use::Connecting);
         fail(error.unwrap_or(Errno(libc::ECONNABORTED)))
     }
 
@@ -330,8 +330,15 @@ impl Running<'_> {
         output: bool,
     ) -> Result<()> {
         let socket = self.connection(id).socket;
-        if matches!(self.tcp_state(id), TcpState::Closed) {
-            return Err(ENOTCONN);
+        match self.tcp_state(id) {
+            TcpState::Closed => return Err(ENOTCONN),
+            // This is the usual way to end another thread's `connect`.
+            TcpState::SynSent => {
+                self.machine().reset_socket(socket);
+                self.notify(id);
+                return Ok(());
+            }
+            _ => {}
         }
         self.connection(id).input_shut |= input;
         if output {

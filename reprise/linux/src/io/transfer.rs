@@ -261,20 +261,19 @@ impl Running<'_> {
             self.io.latest_replies.insert(session, reply);
         }
         if let Some(crate::Spawn { tag, .. }) = command {
-            self.host.emit(&crate::Report::CommandReceived { tag });
+            self.host.emit(&crate::Report::CommandReceived { tag, reply });
         }
         if is_remote && self.clock.monotonic >= self.io.next_report_of_input {
             self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
-            self.host.emit(&crate::Report::Received);
+            self.host.emit(&crate::Report::Received(reply));
         }
     }
 
     /// Who is printing a line.
     pub fn writer(&self) -> crate::Writer {
-        let reply = self.io.latest_replies.get(&self.process().session);
         crate::Writer {
             command: self.own_spawn().map(|spawn| spawn.tag),
-            follows_reply: reply.is_some_and(|reply| !reply.is_error()),
+            reply: self.io.latest_replies.get(&self.process().session).copied(),
         }
     }
 

@@ -246,7 +246,7 @@ impl<const NODES: u8> System for Lab<NODES> {
         let Some(report) = event.downcast_ref::<Report>() else { return Ok(()) };
         REPORTS.with_borrow_mut(|reports| reports.push(report.clone()));
         match report {
-            Report::Line { .. } | Report::Received | Report::ChildCrashed { .. } => Ok(()),
+            Report::Line { .. } | Report::Received(_) | Report::ChildCrashed { .. } => Ok(()),
             _ => Err(Violation::new("ended", "ended", "The program ended.")),
         }
     }

@@ -76,8 +76,19 @@ fn a_reset_ends_time_wait() {
 }
 
 #[test]
+fn a_shutdown_ends_a_handshake() {
+    agrees("shutdown_during_connect");
+}
+
+#[test]
 fn calls_that_would_differ_from_linuxs_are_unsupported() {
-    for case in ["both_families", "connected_to_itself", "same_two_addresses"] {
+    for case in [
+        "both_families",
+        "connected_to_itself",
+        "same_two_addresses",
+        "listen_after_connect",
+        "connect_after_shutdown",
+    ] {
         let reports = PROGRAM.simulate(case, 1, json!([])).reports;
         assert!(matches!(reports[..], [Report::Unsupported { .. }]), "{case}: {reports:?}");
     }

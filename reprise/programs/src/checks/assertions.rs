@@ -63,6 +63,11 @@ impl Assertion {
         self.hit && (self.condition || matches!(self.assert_type, Kind::Reachability))
     }
 
+    /// Whether it is a `sometimes`. The other kinds may well hold after an error too.
+    pub fn is_sometimes(&self) -> bool {
+        matches!(self.assert_type, Kind::Sometimes)
+    }
+
     fn is_broken(&self) -> bool {
         match self.assert_type {
             Kind::Always => self.hit && !self.condition,

@@ -5,6 +5,7 @@
 //! without faults suggests. See journal/files-left-out.md.
 
 use super::liveness::LIVENESS;
+use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Span, Violation};
 use reprise_plan::Departure;
 
@@ -20,6 +21,8 @@ pub struct Departures {
     first_miss: Option<(Span, NodeId)>,
     /// The first such files.
     missed_paths: Vec<String>,
+    /// Whether the run has failed after faults that may have struck too early. The driver finds out.
+    may_precede_set_up: bool,
 }
 
 impl Departures {
@@ -55,7 +58,8 @@ impl Departures {
     pub fn all(&self) -> Vec<Departure> {
         let mut all = Vec::from_iter(self.others.iter().cloned().chain(self.left_out()));
         all.sort();
-        all.into_iter().map(|(_, departure)| departure).collect()
+        let late_set_up = self.may_precede_set_up.then(Departure::late_set_up);
+        all.into_iter().map(|(_, departure)| departure).chain(late_set_up).collect()
     }
 
     /// A panic or an exception says what it is about, and programs do without many optional files.
@@ -70,10 +74,12 @@ impl Departures {
     }
 
     /// Makes a violation `unsupported` if a departure came before it, and may explain it.
-    pub fn judge(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
+    pub fn judge(&mut self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         if !violation.kind().is_bug() || !world.reports(&violation.property) {
             return violation;
         }
+        self.may_precede_set_up = loaded().description.trial.may_miss_set_up
+            && world.fired_faults().iter().any(|fault| fault.last_effect.is_some());
         // A stuck call is dated by its start, although the run went on waiting for its end.
         let shown_at = violation.at.filter(|_| violation.property != LIVENESS.0);
         let came_first = |(at, _): &(Span, Departure)| shown_at.is_none_or(|shown| *at <= shown);

@@ -223,7 +223,7 @@ impl Exits {
                 (Violation::new(Violation::UNSUPPORTED, call, summary), std::slice::from_ref(stack))
             }
             Report::Line { .. }
-            | Report::Received
+            | Report::Received(_)
             | Report::CommandReceived { .. }
             | Report::Chose
             | Report::LeftOut { .. }

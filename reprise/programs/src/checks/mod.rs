@@ -14,6 +14,7 @@ mod logged;
 mod logs;
 mod panics;
 pub mod recovery;
+pub mod replies;
 mod sanitizers;
 pub mod service;
 pub mod steps;

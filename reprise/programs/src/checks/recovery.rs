@@ -3,7 +3,11 @@
 //! Bytes from a server prove nothing, since they may be errors. Only a program of the user's can tell,
 //! by an assertion that follows a reply or by a `ready_check`. The trial run learns which programs can
 //! give such proof, and every later run asks those for it.
+//!
+//! A program may reach an assertion after an error too. So a proof must be like the trial's, in its
+//! assertion and in its reply. Any other is doubtful, and leaves the run undecided.
 
+use super::assertions::Assertion;
 use super::exits::is_client;
 use super::liveness::{LIVENESS, NO_REPLIES};
 use crate::composer;
@@ -12,6 +16,7 @@ use crate::loaded::loaded;
 use crate::pack::trial;
 use crate::unused::UnusedInput;
 use reprise::{NodeId, Span, Violation};
+use reprise_linux::Reply;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -57,6 +62,10 @@ impl Requests {
 pub struct Proofs {
     /// When each witness last gave one.
     given: BTreeMap<Witness, Span>,
+    /// When each last gave a doubtful one, and what is wrong with that.
+    doubtful: BTreeMap<Witness, (Span, String)>,
+    /// In a trial, when each last met each assertion, by whether that is a `sometimes` and its message.
+    met: BTreeMap<Witness, BTreeMap<(bool, String), Span>>,
     /// When the run began to wait for the missing ones.
     asked_at: Option<Span>,
     restarted_at: Option<Span>,
@@ -82,11 +91,58 @@ impl Proofs {
         self.given.insert(witness, now);
     }
 
+    /// Notes that a witness has met an assertion after a reply that is no known error.
+    pub fn note_assertion(
+        &mut self,
+        witness: Witness,
+        assertion: &Assertion,
+        reply: Reply,
+        now: Span,
+    ) {
+        let (trial, message, words) =
+            (&loaded().description.trial, &assertion.message, reply.words());
+        let flaw = if trial::note(|trial| trial.replies.learn(&words)).is_some() {
+            let met = self.met.entry(witness.clone()).or_default();
+            met.insert((assertion.is_sometimes(), message.clone()), now);
+            None
+        } else if !trial.proofs.contains(&(witness.clone(), message.clone())) {
+            Some(format!("reached `{message}`, but not the assertions that it reaches"))
+        } else if !trial.replies.include(&words) {
+            Some(format!("got replies with the words `{}`, unlike any", words.join(" ")))
+        } else {
+            None
+        };
+        match flaw {
+            Some(flaw) => _ = self.doubtful.insert(witness, (now, flaw)),
+            None => self.note(witness, now),
+        }
+    }
+
     /// Whether a witness has given proof since some time. A trial run learns from that.
     pub fn has(&self, witness: &Witness, since: Span) -> bool {
         let is_given = self.given.get(witness) >= Some(&since);
-        trial::note(|trial| trial.witnesses.extend(is_given.then(|| witness.clone())));
+        trial::note(|trial| {
+            trial.witnesses.extend(is_given.then(|| witness.clone()));
+            let met = self.met.get(witness).into_iter().flatten().filter(|(_, at)| **at >= since);
+            let has_sometimes = met.clone().any(|((is_sometimes, _), _)| *is_sometimes);
+            let best = met.filter(|((is_sometimes, _), _)| *is_sometimes == has_sometimes);
+            trial.proofs.extend(best.map(|((_, message), _)| (witness.clone(), message.clone())));
+        });
         is_given
+    }
+
+    /// Why a run is undecided, if this witness has given a doubtful proof since some time.
+    pub fn doubt(&self, witness: &Witness, since: Span) -> Option<Violation> {
+        let (_, flaw) = self.doubtful.get(witness).filter(|(at, _)| *at >= since)?;
+        let who = match witness {
+            &Witness::Client(id) | &Witness::ReadyCheck(id) => NodeId(id).to_string(),
+            Witness::Template(name) | Witness::Singleton(name) => format!("`{name}`"),
+        };
+        let summary = format!(
+            "The system may give only errors after {since}: {who} {flaw} without faults. To decide \
+             that, give a node a `ready_check = [...]` that makes a request."
+        );
+        Some(Violation::new(Violation::UNSUPPORTED, "recovery in doubt", summary))
     }
 
     /// Says how long the run has been waiting for proof, which it begins to at the first call.

@@ -1,14 +1,17 @@
 //! Whether nodes stop when they are asked to. See journal/proof-of-success.md.
 //!
-//! A server may wait for its clients, so those are sent away half way to SIGKILL. If no fault holds
-//! it up from then on, it must end in time. Faults may hold up any other stop, so a hunt demands only
-//! that some stop of that program succeeds.
+//! A server may wait for its clients, so those are sent away half way to SIGKILL. It must end once it
+//! has then had as long again with no fault, and SIGKILL waits for that. A crash may still cut a stop
+//! short, so a hunt also demands that some stop of that program succeeds.
 
 use super::violation_on;
 use crate::loaded::loaded;
 use reprise::{FiredFault, Inspector, NodeId, Span, Violation};
 use reprise_plan::{Catalog, FaultKind};
 use std::collections::BTreeMap;
+
+/// The setting that makes SIGKILL wait until a stop can be judged.
+pub const AWAIT_STOPS: &str = "await_stops";
 
 /// So many times a node is looked at before SIGKILL is due. A paused node misses its looks.
 const LOOKS: u64 = 32;
@@ -28,6 +31,19 @@ struct Stop {
     threads: Vec<String>,
 }
 
+impl Stop {
+    /// Whether it has had half of `kill_after` with no client and no fault.
+    fn is_overdue(&self, world: &dyn Inspector) -> bool {
+        let half_way = world.now().saturating_sub(loaded().description.kill_after / 2);
+        let holds_it_up = |fault: &FiredFault<'_>| {
+            let asks_to_stop =
+                matches!(fault.action.kind(), FaultKind::Terminate | FaultKind::Operator);
+            !asks_to_stop && fault.until >= half_way
+        };
+        self.looks >= ALL_LOOKS && !world.fired_faults().iter().any(holds_it_up)
+    }
+}
+
 pub fn look_every() -> Span {
     (loaded().description.kill_after / LOOKS).max(Span::micros(1))
 }
@@ -44,7 +60,7 @@ impl Stops {
     pub fn look(&mut self, node: NodeId, threads: impl FnOnce() -> Vec<String>) -> bool {
         let stop = self.stopping.entry(node).or_default();
         stop.looks += 1;
-        if stop.looks == ALL_LOOKS {
+        if stop.looks >= ALL_LOOKS {
             stop.threads = threads();
         }
         stop.looks > LOOKS / 2
@@ -53,6 +69,12 @@ impl Stops {
     /// Whether a run that ended now would not show how a stop turns out.
     pub fn is_undecided(&self) -> bool {
         !self.stopping.is_empty()
+    }
+
+    /// Whether SIGKILL would now end a stop that might be a hang, and that faults might excuse.
+    pub fn needs_time(&self, world: &dyn Inspector, node: NodeId) -> bool {
+        let stop = self.stopping.get(&node).filter(|_| judged_program(node).is_some());
+        stop.is_some_and(|stop| !stop.is_overdue(world))
     }
 
     /// Called when a node's process ends by itself.
@@ -65,16 +87,10 @@ impl Stops {
 
     /// Called when a node's process is gone. Gives a violation if it had hung as it stopped.
     pub fn cut_short(&mut self, world: &dyn Inspector, node: NodeId) -> Option<Violation> {
-        let Stop { looks, threads } = self.stopping.remove(&node)?;
-        let program = judged_program(node).filter(|_| looks > LOOKS / 2)?;
+        let stop = self.stopping.remove(&node)?;
+        let program = judged_program(node).filter(|_| stop.looks > LOOKS / 2)?;
         let kill_after = loaded().description.kill_after;
-        let half_way = world.now().saturating_sub(kill_after / 2);
-        let holds_it_up = |fault: &FiredFault<'_>| {
-            let asks_to_stop =
-                matches!(fault.action.kind(), FaultKind::Terminate | FaultKind::Operator);
-            !asks_to_stop && fault.until >= half_way
-        };
-        if looks < ALL_LOOKS || world.fired_faults().iter().any(holds_it_up) {
+        if !stop.is_overdue(world) {
             self.statistics.insert(format!("{}{program}", Catalog::FAILED_STOP), 1);
             return None;
         }
@@ -85,6 +101,6 @@ impl Stops {
         );
         let hang =
             Violation::new(Violation::PROGRAM_HANG, &format!("{program} does not stop"), summary);
-        Some(violation_on(world, node, Violation { evidence: threads, ..hang }))
+        Some(violation_on(world, node, Violation { evidence: stop.threads, ..hang }))
     }
 }

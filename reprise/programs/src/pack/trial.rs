@@ -108,11 +108,14 @@ pub fn wait_for_set_up(world: &dyn Inspector, is_all_tested: bool) -> Option<Spa
     // time must not let the trial test what other runs cannot.
     let is_cheap = world.event_number() < WAITING_EVENTS_MAX;
     let may_hide_it = |trial: &Trial| is_cheap && (is_all_tested || trial.first_success.is_none());
-    let may_yet_call =
-        note(|it| (it.uses_sdk || has_sought_sdk() || may_hide_it(it)) && !it.completed_setup)?;
     let left = description.ready_within.saturating_sub(since_boot);
-    (may_yet_call && description.setup_complete.is_none() && left > Span::ZERO)
-        .then(|| left.min(since_boot))
+    note(|trial| {
+        let may_yet_call =
+            !trial.completed_setup && description.setup_complete.is_none() && left > Span::ZERO;
+        let waits = may_yet_call && (trial.uses_sdk || has_sought_sdk() || may_hide_it(trial));
+        trial.may_miss_set_up = may_yet_call && !waits;
+        waits.then(|| left.min(since_boot))
+    })?
 }
 
 fn sought() -> Sought {

@@ -11,7 +11,7 @@ use crate::checks::exits::Exits;
 use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{assertions, disk_model, flushing, keys, steps, threads};
+use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
@@ -28,6 +28,7 @@ use reprise::{
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
 use reprise_linux::Report;
+use reprise_plan::Departure;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
@@ -79,10 +80,14 @@ impl System for Programs {
             // This rules out findings that ext4 and XFS cannot give, so turn it on if you run only on
             // those. It is off because btrfs can give them. See journal/real-servers-checked.md.
             setting("names_keep_order", 0, 0, 1),
-            // The profile turns the next two on. They are off here so that a saved plan which names
-            // neither keeps its meaning. See journal/whole-sectors.md and journal/readiness.md.
+            // The profile turns the next three on. They are off here so that a saved plan which names
+            // none keeps its meaning. See journal/whole-sectors.md, journal/readiness.md and
+            // journal/proof-of-success.md.
             setting("blocks_keep_order", 0, 0, 1),
             setting(WAIT_FOR_SERVICE, 0, 0, 1),
+            setting(stops::AWAIT_STOPS, 0, 0, 1),
+            // Only the driver turns this on, for one run. See journal/doubted-failures.md.
+            setting(Departure::WATCH_FOR_SET_UP, 0, 0, 1),
             setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
@@ -256,6 +261,10 @@ impl System for Programs {
         !self.is_live && crate::runbook::may_need_another_recovery(world)
     }
 
+    fn awaits_stop(&self, world: &dyn Inspector, node: NodeId) -> bool {
+        self.settings[stops::AWAIT_STOPS] > 0 && self.pending.borrow().stops.needs_time(world, node)
+    }
+
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         if self.pending.borrow().visited.is_some() {
             return self.visit.more_time();
@@ -363,7 +372,7 @@ impl System for Programs {
         self.redis.as_ref()?.last_progress()
     }
 
-    fn departures(&self) -> Vec<reprise_plan::Departure> {
+    fn departures(&self) -> Vec<Departure> {
         self.departures.all()
     }
 
@@ -512,7 +521,7 @@ impl Programs {
             .collect()
     }
 
-    fn with_caveats(&self, world: &dyn Inspector, mut violation: Violation) -> Violation {
+    fn with_caveats(&mut self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
         self.departures.judge(world, violation)
     }

@@ -1,6 +1,7 @@
 //! Asks the [witnesses](crate::checks::recovery) for proof that the system serves, once all else is over.
 
 use super::Programs;
+use crate::checks::assertions::Assertion;
 use crate::checks::liveness::LIVENESS;
 use crate::checks::recovery::{self, PROOF_WITHIN, Witness};
 use crate::description::CommandKind;
@@ -8,13 +9,19 @@ use crate::finally;
 use crate::loaded::loaded;
 use crate::pack::trial;
 use reprise::{Inspector, NodeId, Span, Violation};
-use reprise_linux::Writer;
+use reprise_linux::{Reply, Writer};
 
 const AGAIN_WITHIN: Span = Span::secs(5);
 
 impl Programs {
     /// Notes that an assertion has been reached and was true.
-    pub(super) fn note_met_assertion(&mut self, now: Span, node: NodeId, writer: Writer) {
+    pub(super) fn note_met_assertion(
+        &mut self,
+        now: Span,
+        node: NodeId,
+        writer: Writer,
+        assertion: &Assertion,
+    ) {
         let commands = &loaded().description.test_commands;
         let witness = match writer.command.map(|tag| commands.get(tag as usize)) {
             None => Witness::Client(node.0),
@@ -31,8 +38,15 @@ impl Programs {
         let is_by_chance = trial::is_running()
             && matches!(witness, Witness::Client(_))
             && !self.pending.borrow().requests.has_restarted(node);
-        if writer.follows_reply && !is_by_chance {
-            self.proofs.note(witness, now);
+        if let Some(reply) = writer.reply.filter(|reply| !reply.is_error() && !is_by_chance) {
+            self.proofs.note_assertion(witness, assertion, reply, now);
+        }
+    }
+
+    /// A trial learns what a client's replies look like, once the system's start is long past.
+    pub(super) fn note_reply(&self, now: Span, reply: Reply) {
+        if now >= self.liveness.calm_at {
+            trial::note(|trial| trial.replies.learn(&reply.words()));
         }
     }
 
@@ -86,7 +100,14 @@ impl Programs {
 
     fn silent_witnesses(&self, world: &dyn Inspector) -> Vec<Witness> {
         let mut witnesses = self.witnesses(world);
-        witnesses.retain(|witness| !self.proofs.has(witness, self.liveness.first_deadline));
+        let since = self.liveness.first_deadline;
+        let doubts_do_not_matter = self.has_verdict()
+            || witnesses.iter().any(|witness| matches!(witness, Witness::ReadyCheck(_)))
+            || recovery::lack_of_witnesses().is_among(&loaded().description.may_not_reach);
+        witnesses.retain(|witness| {
+            let is_excused = doubts_do_not_matter && self.proofs.doubt(witness, since).is_some();
+            !self.proofs.has(witness, since) && !is_excused
+        });
         witnesses
     }
 
@@ -128,8 +149,13 @@ impl Programs {
         let silent = self.silent_witnesses(world);
         if trial::is_running() {
             return Ok(());
-        } else if let Some(witness) = silent.first() {
-            return Err(witness.silence(self.liveness.first_deadline));
+        }
+        let since = self.liveness.first_deadline;
+        let lacks = silent.iter().map(|witness| {
+            self.proofs.doubt(witness, since).unwrap_or_else(|| witness.silence(since))
+        });
+        if let Some(lack) = lacks.min_by_key(|lack| !lack.kind().is_bug()) {
+            return Err(lack);
         }
         let description = &loaded().description;
         let trial = &description.trial;

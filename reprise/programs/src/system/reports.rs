@@ -48,9 +48,11 @@ impl Programs {
                 if is_encore
                     && let Some(Report::Line { text, writer, .. }) = event.downcast_ref() =>
             {
-                if assertions::is_record(text) && Assertion::parse(text).is_ok_and(|it| it.is_met())
+                if assertions::is_record(text)
+                    && let Ok(assertion) = Assertion::parse(text)
+                    && assertion.is_met()
                 {
-                    self.note_met_assertion(world.now(), node, *writer);
+                    self.note_met_assertion(world.now(), node, *writer, &assertion);
                 }
                 Ok(())
             }
@@ -177,13 +179,17 @@ impl Programs {
                     self.defer(self.exits.node_exit(world, node, code));
                     Ok(())
                 }
-                Some(&Report::CommandReceived { tag }) => {
+                Some(&Report::CommandReceived { tag, reply }) => {
                     if ![GUEST, STATUS, READY_CHECK, VISIT].contains(&tag) {
                         self.liveness.note_input_of_command(world.now());
+                        self.note_reply(world.now(), reply);
                     }
                     Ok(())
                 }
-                Some(Report::Received) => {
+                Some(&Report::Received(reply)) => {
+                    if is_client(node) {
+                        self.note_reply(world.now(), reply);
+                    }
                     self.liveness.received.insert(node, world.now());
                     Ok(())
                 }
@@ -244,7 +250,7 @@ impl Programs {
             self.coverage.extend([unused.statistic()]);
         }
         if assertions::completes_setup(text) {
-            self.readiness.meet(Condition::SetupComplete);
+            self.readiness.complete_set_up()?;
         }
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
         if assertion.hit {
@@ -252,7 +258,7 @@ impl Programs {
         }
         assertions::check(world, node, &assertion)?;
         if assertion.is_met() {
-            self.note_met_assertion(world.now(), node, writer);
+            self.note_met_assertion(world.now(), node, writer, &assertion);
         }
         let name = &assertion.message;
         if let Some(site) = loaded().probe(name) {

@@ -114,6 +114,12 @@ pub trait System: Sized {
         false
     }
 
+    /// Asked while a node has outlasted [`Machines::kill_after`]: whether SIGKILL is put off. It must stop
+    /// asking in the end.
+    fn awaits_stop(&self, _world: &dyn Inspector, _node: NodeId) -> bool {
+        false
+    }
+
     /// Asked each time that the liveness deadline comes: by how much to lengthen the calm, for a
     /// system that may only be slow and has no measure of its progress. It must stop asking in the
     /// end. The plan's load does not go on meanwhile.

@@ -28,6 +28,9 @@ pub(crate) trait Checks {
     fn awaits_recovery(&self, _: &dyn Inspector) -> bool {
         false
     }
+    fn awaits_stop(&self, _: &dyn Inspector, _: NodeId) -> bool {
+        false
+    }
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span>;
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation>;
 }
@@ -79,6 +82,10 @@ impl<S: System> Checks for S {
 
     fn awaits_recovery(&self, world: &dyn Inspector) -> bool {
         System::awaits_recovery(self, world)
+    }
+
+    fn awaits_stop(&self, world: &dyn Inspector, node: NodeId) -> bool {
+        System::awaits_stop(self, world, node)
     }
 
     fn last_progress(&self) -> Option<Span> {

@@ -96,7 +96,7 @@ impl Simulation<'_, '_> {
         if state.fault.action == Action::Terminate {
             state.until = now + LOOKS_EVERY;
         }
-        if now < deadline {
+        if now < deadline || self.checks.awaits_stop(&self.world, node) {
             self.world.schedule(now + LOOKS_EVERY, Due::Stopping { node, life, fault, deadline });
         } else {
             self.world.mark_dying(node, || "killed, since it outlasted SIGTERM".into());

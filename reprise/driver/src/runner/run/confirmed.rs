@@ -21,6 +21,16 @@ pub(super) struct Confirmations {
     refuted: Option<TraceHash>,
 }
 
+impl Run {
+    /// Makes its violation `unsupported`.
+    pub(super) fn doubt(&mut self, departure: Departure) {
+        let outcome = self.outcome.as_mut().expect("it had a violation");
+        outcome.violation = outcome.violation.take().map(|violation| departure.doubt(violation));
+        self.failure = outcome.violation.clone().map(Into::into);
+        outcome.departures.insert(0, departure);
+    }
+}
+
 impl Runner {
     /// Makes a run unsupported if it fails only with patches that never ran.
     pub(super) fn confirm(&mut self, input: &Input<'_>, run: &mut Run) -> Result<(), RunError> {
@@ -44,11 +54,7 @@ impl Runner {
             "data among a program's instructions",
             "A program reads bytes that the simulator took for instructions, and rewrote.",
         );
-        let unsupported = departure.doubt(violation);
-        run.failure = Some(unsupported.clone().into());
-        let outcome = run.outcome.as_mut().expect("it had a violation");
-        outcome.violation = Some(unsupported);
-        outcome.departures.insert(0, departure);
+        run.doubt(departure);
         Ok(())
     }
 

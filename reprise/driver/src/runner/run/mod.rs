@@ -2,7 +2,8 @@
 //!
 //! - `runner` and `process` make single runs, and `crash` turns a process's end into a failure.
 //! - `counted` has the work of a slow handler counted.
-//! - `confirmed` makes sure that an executable does not fail only because it was rewritten.
+//! - `confirmed` makes sure that an executable does not fail only because it was rewritten, and
+//!   `late_set_up` that faults did not strike too early.
 //! - `check` runs a seed twice. If the two runs differ, that is a *mismatch*.
 //! - `mismatch` finds the first event that differs, and `diff` shows both versions of it.
 //! - `experiments` and `leaked_static` find the cause, which `diagnosis` puts into words.
@@ -17,6 +18,7 @@ mod diff;
 mod experiments;
 mod growth;
 mod history;
+mod late_set_up;
 mod leaked_static;
 mod mismatch;
 mod process;

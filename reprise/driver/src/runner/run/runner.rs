@@ -274,6 +274,7 @@ impl Runner {
             return self.attempt_counted(slot, input, tracing, sink);
         }
         let mut attempt = self.attempt_within(self.limits, slot, input, tracing, sink)?;
+        self.check_set_up(input, &mut attempt.run)?;
         self.confirm(input, &mut attempt.run)?;
         Ok(attempt)
     }

@@ -210,10 +210,37 @@ static void same_two_addresses(void) {
     for (int count = 0; count < 2; count++) SHOW(connect(bound_to(&from, 1), (void *)&to, sizeof to));
 }
 
+static void listen_after_connect(void) {
+    struct sockaddr_in nobody = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    bound_to(&nobody, 0), connect(fd, (void *)&nobody, sizeof nobody);
+    SHOW(listen(fd, 1));
+}
+
+static void connect_after_shutdown(void) {
+    struct sockaddr_in to = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int fd = socket(AF_INET, SOCK_STREAM, 0);
+    listen(bound_to(&to, 0), 1), shutdown(fd, SHUT_WR);
+    SHOW(connect(fd, (void *)&to, sizeof to));
+}
+
+// On Linux the handshake waits since the backlog is full. In the simulator no time has passed.
+static void shutdown_during_connect(void) {
+    struct sockaddr_in to = {AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+    int fd = socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK, 0), error;
+    listen(bound_to(&to, 0), 0), connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&to, sizeof to);
+    usleep(20000);
+    SHOW(connect(fd, (void *)&to, sizeof to));
+    SHOW(shutdown(fd, SHUT_RDWR));
+    SHOW((getsockopt(fd, SOL_SOCKET, SO_ERROR, &error, &(socklen_t){sizeof error}), error));
+    SHOW(send(fd, "x", 1, MSG_NOSIGNAL));
+}
+
 int main(int count, char **words) {
     setvbuf(stdout, NULL, _IOLBF, 0);
 #define CASE(name) if (!strcmp(words[1], #name)) name();
     CASE(credentials) CASE(senders) CASE(proc) CASE(devices) CASE(removed_directory) CASE(parent_thread) CASE(signal_stack)
     CASE(cpu_clocks) CASE(shared_by_vfork) CASE(shared_by_vfork_among_threads) CASE(both_families)
     CASE(reset_in_time_wait) CASE(connected_to_itself) CASE(same_two_addresses)
+    CASE(listen_after_connect) CASE(connect_after_shutdown) CASE(shutdown_during_connect)
 }

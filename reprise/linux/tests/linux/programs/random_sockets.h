@@ -9,7 +9,7 @@
 #define SOCKETS 7
 #define FIRST_PORT 5000
 typedef union { struct sockaddr any; struct sockaddr_in v4; struct sockaddr_in6 v6; struct sockaddr_un local; } Address;
-static struct { int fd, family; enum { NEW, BOUND, LISTENING, CONNECTING, USED } stage; int maps; } sockets[SOCKETS];
+static struct { int fd, family; enum { NEW, BOUND, LISTENING, CONNECTING, USED, SHUT_DOWN } stage; int maps, has_failed; } sockets[SOCKETS];
 static int echo, style, is_unix, reuses, has_connected_from_a_port;
 // The ports that may be in TIME_WAIT. Linux ends that early if the peer resets, and the emulation does not.
 static char may_linger[1 << 16];
@@ -91,10 +91,11 @@ static int tcp_state(int fd) {
 static void use_socket(typeof(*sockets) *it) {
     enum { BIND, LISTEN, CONNECT, ACCEPT, SEND, SEND_TO, RECEIVE, PEEK, POLL, UNREAD, ERROR, NAME, PEER, SHUT, CLOSE, RESET } call =
         style == SOCK_DGRAM ? ONE_OF(int, BIND, BIND, CONNECT, SEND, SEND_TO, SEND_TO, RECEIVE, PEEK, PEEK, POLL, UNREAD, ERROR, NAME, PEER, CLOSE)
-        : it->stage == NEW ? ONE_OF(int, BIND, BIND, BIND, CONNECT, CONNECT, CONNECT, POLL, NAME, PEER)
+        : it->stage == NEW ? ONE_OF(int, BIND, BIND, BIND, CONNECT, CONNECT, CONNECT, POLL, NAME, PEER, below(4) ? NAME : is_unix ? SHUT : below(2) ? LISTEN : SHUT)
         : it->stage == BOUND ? ONE_OF(int, LISTEN, LISTEN, LISTEN, CONNECT, NAME, CLOSE)
-        : it->stage == LISTENING ? below(12) ? ONE_OF(int, ACCEPT, ACCEPT, ACCEPT, POLL, NAME) : CLOSE
-        : it->stage == CONNECTING ? ONE_OF(int, CONNECT, CONNECT, POLL, ERROR, RECEIVE, SEND)
+        : it->stage == SHUT_DOWN ? ONE_OF(int, POLL, NAME, SHUT, CLOSE) // `connect` and `listen` are unsupported.
+        : it->stage == LISTENING ? below(12) ? ONE_OF(int, ACCEPT, ACCEPT, ACCEPT, POLL, NAME) : is_unix || below(2) ? CLOSE : SHUT
+        : it->stage == CONNECTING ? ONE_OF(int, CONNECT, CONNECT, POLL, ERROR, RECEIVE, SEND, LISTEN, NAME)
         : ONE_OF(int, SEND, SEND, SEND, RECEIVE, RECEIVE, RECEIVE, PEEK, POLL, POLL, UNREAD, ERROR, NAME, PEER, SHUT, CLOSE, CLOSE, RESET);
     int fd = it->fd, count = 1 + below(100), number = 0;
     Address address = {.local = {0}};
@@ -103,6 +104,8 @@ static void use_socket(typeof(*sockets) *it) {
     if (style == SOCK_DGRAM && it->stage == NEW && below(4)) call = BIND;
     // What is left of the name of a connection that has ended differs between kernels.
     if (call == NAME && it->stage == USED && tcp_state(fd) == TCP_CLOSE) call = POLL;
+    // Kernels differ in this too, so it is unsupported.
+    if (call == LISTEN && it->has_failed && it->stage != CONNECTING) call = NAME;
     printf("%d: ", fd);
     switch (call) {
     case BIND:
@@ -115,10 +118,10 @@ static void use_socket(typeof(*sockets) *it) {
         Address own;
         getsockname(fd, &own.any, &(socklen_t){sizeof own});
         // On Linux a TCP socket can connect to itself, and no two connections have the same two addresses.
-        if (tcp_state(fd) && it->stage == BOUND && (own.v4.sin_port == address.v4.sin_port || has_connected_from_a_port++)) break;
+        if (tcp_state(fd) && it->stage <= BOUND && own.v4.sin_port && (own.v4.sin_port == address.v4.sin_port || has_connected_from_a_port++)) break;
         if (!result(connect(fd, &address.any, length))) it->stage = USED;
         else if (errno == EINPROGRESS) it->stage = CONNECTING;
-        else if (it->stage == CONNECTING) close(fd), it->fd = 0;
+        else if (it->stage == CONNECTING) it->stage = errno == EISCONN ? USED : below(2) ? NEW : BOUND, it->has_failed = 1;
         if (style == SOCK_STREAM) may_linger[address.v4.sin_port] = may_linger[own.v4.sin_port] = !is_unix && !reuses;
         break;
     case ACCEPT:
@@ -137,7 +140,10 @@ static void use_socket(typeof(*sockets) *it) {
     case ERROR: CALL(getsockopt(fd, SOL_SOCKET, SO_ERROR, &number, &length) ?: -!!(errno = number), "SO_ERROR"); break;
     case NAME: if (!CALL(getsockname(fd, &address.any, &length), "getsockname")) show_address(&address, length); break;
     case PEER: if (!CALL(getpeername(fd, &address.any, &length), "getpeername")) show_address(&address, length); break;
-    case SHUT: CALL(shutdown(fd, count % 3), "shutdown %d", count % 3); break;
+    case SHUT:
+        CALL(shutdown(fd, count % 3), "shutdown %d", count % 3);
+        if (it->stage == NEW || it->stage == LISTENING && count % 3 != SHUT_WR) it->stage = SHUT_DOWN;
+        break;
     case RESET: CALL(setsockopt(fd, SOL_SOCKET, SO_LINGER, &(struct linger){1, 0}, sizeof(struct linger)), "linger"), printf(", ");
     case CLOSE: CALL(close(fd), "close"), it->fd = 0;
     }

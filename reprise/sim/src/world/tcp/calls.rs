@@ -170,7 +170,7 @@ impl World<'_> {
             writable: has_room || socket.output_ended || failed,
             unread,
             undelivered: socket.in_flight.iter().map(Segment::length).sum(),
-            connecting: socket.connecting,
+            connecting: socket.connecting && !failed,
             input_ended: socket.input_ended || failed,
             output_ended: socket.output_ended || failed,
             error: socket.error,
