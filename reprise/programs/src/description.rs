@@ -117,7 +117,8 @@ pub struct Trial {
     /// Whether any of them may use an SDK, and whether any called its `setup_complete`.
     pub uses_sdk: bool,
     pub completed_setup: bool,
-    /// Whether it stopped waiting for that call before `ready_within` was up.
+    /// Whether it stopped waiting for that call before `ready_within` was up, and nothing else says when
+    /// the system is ready.
     pub may_miss_set_up: bool,
     /// Whether any took a choice from the tester.
     pub chose: bool,

@@ -253,7 +253,7 @@ fn faults_wait_for_a_hidden_set_up_although_the_system_serves_early() {
 fn a_busy_system_is_not_blamed_for_faults_that_strike_before_its_hidden_set_up() {
     const ONE_SEED: &str = "hunt --seeds 0..1 --jobs 1 --no-shrink";
     let workdir = serving_before_its_set_up("/busy");
-    crate::compile_source(&workdir, "int main() { for (;;) usleep(500); }", &["-w", "-o", "busy"]);
+    crate::compile_source(&workdir, "int main() { for (;;) usleep(800); }", &["-w", "-o", "busy"]);
     let file =
         workdir.read("reprise.toml").replace("read_only = {", "read_only = { '/busy' = 'busy',");
     workdir.write("reprise.toml", &file);

@@ -14,6 +14,7 @@ use crate::checks::{keys, liveness};
 use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
+use crate::readiness::stated_conditions;
 use crate::system::Programs;
 use reprise::{Inspector, NodeId, Profile, Span};
 use reprise_plan::{Outcome, Plan, Seed, Violation};
@@ -113,7 +114,7 @@ pub fn wait_for_set_up(world: &dyn Inspector, is_all_tested: bool) -> Option<Spa
         let may_yet_call =
             !trial.completed_setup && description.setup_complete.is_none() && left > Span::ZERO;
         let waits = may_yet_call && (trial.uses_sdk || has_sought_sdk() || may_hide_it(trial));
-        trial.may_miss_set_up = may_yet_call && !waits;
+        trial.may_miss_set_up = may_yet_call && !waits && stated_conditions(description).is_empty();
         waits.then(|| left.min(since_boot))
     })?
 }
