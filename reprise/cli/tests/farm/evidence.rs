@@ -11,7 +11,7 @@ on_both_databases! {
     a_hunt_passes_only_once_it_has_run_every_failure_on_the_farm,
 }
 
-const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
+pub const ALWAYS: &str = "0..10000/1/fresh_reads/stale/An old answer.";
 /// With this, every seed means another plan.
 const SHIFT: &str = "# draws a spare setting, which shifts the lot";
 
@@ -255,7 +255,8 @@ fn judge(cluster: &Cluster, topic: &str, fix: &str) -> [Value; 2] {
     cluster.json(1, &format!("hunt {main} --seeds 0..1"));
     let lead = cluster.make_token("lead", "user");
     let follow = format!(
-        "hunt {fix} --branch main --commit ccccccc --follow --blind --budget 0.01 --state lead"
+        "hunt {fix} --branch main --commit ccccccc --parent bbbbbbb --follow --blind --budget 0.01 \
+         --state lead"
     );
     cluster.start_as(&lead, &follow).finish().json(0);
     let on = |branch| cluster.json(0, &format!("findings --branch {branch}"))["findings"][0].take();
