@@ -93,6 +93,7 @@ The histories are drawn, not enumerated, and chain changes in them do not overla
 - *That a later CONFIRM has a later epoch.* A wiped disk can confirm a paused proposer's old chain. That lowered the epochs of signatures, which then looked outdated. A roll now keeps the higher. A second reader found this, and the model gained late CONFIRMs afterwards.
 - *That a seat could skip its rolls from before the present lineage.* A late CONFIRM reorders them. It only saved a wait within a moment of a recovery, so it was deleted.
 - *That the directory's lock guards the seat.* A hung process's directory can be renamed and made again. The seat now has a lock of its own.
+- *That `chainkv move out` could leave the seat in both places if it was interrupted.* A copy could then take it while the original's machine still signed. The file now gets the name that `move in` looks for only once the original is erased.
 - *That all nodes would agree once they had the same seats.* They also differed in which processes they knew to be replaced, so those go in the heartbeat too.
 - *That the simulated Linux had times of birth.* It gave the time of the last write, so the real program took its own seat for a copy. It now reports none. A file system that does the same would make each restart of all five need `recover`.
 

@@ -22,5 +22,15 @@ To refuse every stalled client is simpler. But it refuses a ledger's own bulk tr
 
 **Tests.** `slow_pipelines_are_each_taken_in_up_to_their_quota` and the three that follow it, in `chainkv/fuzz/tests/hostile/long_pipelines.rs`.
 
-**Plain `SET`s, later.** The table's middle row still let a repeat undo another client's write. A node with no room can only refuse a pipeline or leave it standing, so those are now refused like any other write with no ID. The stalled client is refused itself once clients hold three quarters, and no longer the largest, which might have been safe to repeat. Crowds still outlast a failover, which takes under three seconds.
-We weighed spilling input to the disk, which only moves the limit and loads a disk that may be the cause. We also weighed holding back clients that have had nothing executed yet, but those would get no answer in time. The price is that a crowd of bulk loads with no IDs is refused down to as many as get 0.7 MB a second each.
+**Plain `SET`s, later.** The table's middle row still let a repeat undo another client's write. A node with no room can only refuse a pipeline or leave it standing, so those are now refused like any other write with no ID. The stalled client is refused itself once clients hold three quarters, and no longer the largest, which might have been safe to repeat. The wait is now four seconds, for every kind of write.
+We weighed spilling input to the disk, which only moves the limit and loads a disk that may be the cause. We also weighed holding back clients that have had nothing executed yet, but those would get no answer in time. The price is that a crowd of bulk loads with no IDs is refused down to as many as get 0.5 MB a second each.
+
+With three seconds, the change brought pipelines-8 back. These are the writes that were refused, of about 13,600 of 60 KB, on real processes. Each figure is one run, on a busy machine, and each run took 5 to 7 s.
+
+| Clients | Before | After three seconds | After four |
+|---|--:|--:|--:|
+| 200, with no fault | 0 | 1,712 | 0 |
+| 200, while another node pauses twice for 2 s | 0 | 5,305 | 0 |
+| 60, with the same pauses | 0 | 0 | 0 |
+
+The first row only moves: a larger crowd or a slower node is still refused, even if its sends have in fact ended in the kernel's buffers. The node cannot see that.

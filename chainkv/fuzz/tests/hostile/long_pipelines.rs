@@ -217,7 +217,7 @@ fn outrun_the_chain(clients: usize, commands: &str) {
 
     // Without IDs, they outlast a failover. After that none may stand still until it is sent again.
     let (mut rig, mut crowd) = crowd_without_a_chain(clients, commands);
-    crowd.send_for(&mut rig, 2);
+    crowd.send_for(&mut rig, 3);
     assert_none_refused(&mut rig);
     let sent_before = Vec::from_iter(crowd.clients.iter().map(|&(_, sent)| sent));
     crowd.send_for(&mut rig, 2);

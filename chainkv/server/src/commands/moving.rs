@@ -13,12 +13,15 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The file in which a seat travels with its data directory: a checksum, and then its bytes.
 const HANDOVER: &str = "seat.moving";
+/// Its name until the original has been erased. No copy may take it before, or two machines would sign alike.
+const LEAVING: &str = "seat.leaving";
 
 /// Move a node's data directory to another machine or path
 ///
 /// Stop the node, and run `move out` with its file. Copy the directory. Then run `move in` with the
 /// new file, on exactly one copy. The cluster takes that copy for the node's own machine, and the
-/// original for a stranger. Any number of nodes can move at once in this way.
+/// original for a stranger. Any number of nodes can move at once in this way. Run both steps as the
+/// user that the node runs as.
 #[derive(clap::Args)]
 pub struct Arguments {
     step: Step,
@@ -36,7 +39,7 @@ enum Step {
 
 /// Whether the directory is between the two steps.
 pub fn is_moving(disk: &dyn Disk) -> Result<bool, DiskError> {
-    Ok(disk.list()?.iter().any(|name| name == HANDOVER))
+    Ok(disk.list()?.iter().any(|name| name == HANDOVER || name == LEAVING))
 }
 
 /// Either step may be interrupted and run again.
@@ -47,7 +50,7 @@ pub fn run(Arguments { step, file }: &Arguments) -> Result<ExitCode> {
     // The lock shows that the node's process has ended, and does not merely hang.
     let disk = Directory::lock(&setup.directory)?;
     let seat = crate::seat::locate(file, &setup);
-    let handover = setup.directory.join(HANDOVER);
+    let [handover, leaving] = [HANDOVER, LEAVING].map(|name| setup.directory.join(name));
     match step {
         Step::Out => {
             if !is_moving(&disk)? {
@@ -58,9 +61,13 @@ pub fn run(Arguments { step, file }: &Arguments) -> Result<ExitCode> {
                     "{} is no seat of {shown}, so there is nothing to hand over",
                     seat.path().display()
                 );
-                write_handover(&handover, &bytes)?;
+                write_handover(&leaving, &bytes)?;
             }
             seat.erase()?;
+            if leaving.try_exists()? {
+                disk.rename(LEAVING, HANDOVER)?;
+            }
+            disk.sync()?;
             println!(
                 "Copy {shown}, and run `chainkv move in` for one copy. No copy serves before that."
             );
@@ -69,6 +76,10 @@ pub fn run(Arguments { step, file }: &Arguments) -> Result<ExitCode> {
             ensure!(
                 is_moving(&disk)?,
                 "{shown} is not moving; run `chainkv move out` before you copy it"
+            );
+            ensure!(
+                !leaving.try_exists()?,
+                "`chainkv move out` was interrupted; run it again on the original, and copy that again"
             );
             seat.write(&read_handover(&handover)?)?;
             disk.remove(HANDOVER)?;

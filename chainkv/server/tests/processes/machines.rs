@@ -250,6 +250,26 @@ fn a_move_takes_the_seat_from_the_original_and_gives_it_to_one_copy() {
     assert_eq!(read(port, "GET key"), "early");
 }
 
+/// The original's machine would go on signing as the node, even with an empty directory.
+#[test]
+fn no_copy_takes_a_seat_that_an_interrupted_move_has_left_on_the_original() {
+    let ([first, second], port) = ([(); 2].map(|()| TempDir::new().unwrap()), free_ports(5));
+    drop(founded(&first, port));
+    let mut traced = Command::new("strace");
+    traced.args(["-o", "/dev/null", "--inject=?unlink,unlinkat:signal=KILL", "-P"]);
+    traced.arg(seat(&first, 0)).arg(chainkv().get_program()).args(["move", "out"]);
+    assert!(!feed(traced.arg(first.path().join("0.toml")), "").status.success());
+    assert!(seat(&first, 0).exists());
+
+    copy_directory(&first, &second, 0);
+    serve(second.path(), "orders", 0, port);
+    assert_unable(&move_step("in", &second, 0), "was interrupted");
+    fs::remove_dir_all(second.path().join("data/0")).unwrap();
+    move_directory(&first, &second, 0, port);
+    let _nodes = (start(&first, port, [1, 2, 3, 4]), start(&second, port, [0]));
+    assert_eq!(read(port, "GET key"), "early");
+}
+
 /// A copy of the seat does not help, since the original might still be in use.
 #[test]
 fn directories_that_were_moved_by_hand_wait_and_lose_nothing_in_a_recovery() {

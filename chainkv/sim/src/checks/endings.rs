@@ -18,7 +18,7 @@ const UNREAD_FOR: Span = Span::millis(2_500);
 const SILENT_FOR: Span = Span::secs(27);
 const QUIET_FOR: Span = Span::millis(180);
 /// The same for a pipeline of which less than this much gets through, so that its sender may give up.
-pub const STALLED_FOR: Span = Span::millis(2_500);
+pub const STALLED_FOR: Span = Span::secs(3);
 pub const STALL_BYTES: u64 = 2 << 20;
 /// The longest request. A node stops reading from a client that is so far ahead.
 const REQUEST_BYTES: u64 = 1 << 20;

@@ -18,10 +18,11 @@ use reprise_host::buggify;
 const PROGRESS_BYTES: usize = 4 << 20;
 const PROGRESS_TICKS: u8 = 4;
 
-/// A client's send may be standing still if less than this much has got through in so many ticks.
-/// That is three seconds, and redis-py repeats after five.
+/// A client's send may be standing still if less than this much has got through from the first of so
+/// many ticks to the last. That is four seconds. redis-py repeats after five, and any less refuses
+/// crowds that would have got through.
 const STALL_BYTES: usize = 2 << 20;
-const STALL_TICKS: usize = 12;
+const STALL_TICKS: usize = 17;
 
 /// How much of `client_bytes` all clients together have left.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

@@ -77,10 +77,10 @@ fn only_a_pipeline_that_is_slow_for_long_enough_has_crawled() {
     let has_crawled = |slow_polls: std::ops::Range<u64>| {
         let (mut intake, mut taken) = (Intake::new(Span::ZERO, 0), 0);
         for poll in 1..100 {
-            taken += if slow_polls.contains(&poll) { STALL_BYTES / 30 } else { STALL_BYTES };
+            taken += if slow_polls.contains(&poll) { STALL_BYTES / 40 } else { STALL_BYTES };
             intake.note(POLL_EVERY * poll, taken);
         }
         intake.has_crawled
     };
-    assert_eq!([0..0, 40..64, 40..65, 1..26].map(has_crawled), [false, false, true, true]);
+    assert_eq!([0..0, 40..69, 40..70, 1..31].map(has_crawled), [false, false, true, true]);
 }
