@@ -41,6 +41,6 @@ pub use range::{RangeError, SeedRange};
 pub use recheck::{Recheck, RecheckTask, Remaining};
 pub use report::{Coverage, HitCount, Report, Stat};
 pub use state::{Import, Origin, State, between_saves};
-pub use tally::{Count, GuidedTotals, Tally, Totals};
+pub use tally::{Count, GuidedTotals, Tally, Totals, Yield};
 pub use throttle::Throttle;
 pub use verdict::{Verdict, WorkDone};

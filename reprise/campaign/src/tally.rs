@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+const NAME_BYTES_MAX: usize = 256;
+
 /// What some checked seeds did and cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
@@ -74,6 +76,9 @@ pub struct Totals {
     /// The guided search's part.
     #[serde(default)]
     pub guided: GuidedTotals,
+    /// What each specialist, and each other source of short runs, cost and found.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub specialists: BTreeMap<String, Yield>,
     /// The summary of the first of the [`GuidedTotals::planner_crashes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub planner_crash: Option<String>,
@@ -143,6 +148,31 @@ impl GuidedTotals {
         ] {
             *sum = sum.saturating_add(more);
         }
+    }
+}
+
+/// What the short runs of one specialist cost and found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Yield {
+    /// How many there were.
+    pub runs: u64,
+    /// Their CPU time, without second runs.
+    pub cpu: Duration,
+    /// Those that showed a feature which the corpus lacked.
+    pub new_plans: u64,
+    /// Those that are on record as failing.
+    pub failed: u64,
+}
+
+impl Yield {
+    /// A build may name any number of specialists, and totals keep so many.
+    pub const NAMES_MAX: usize = 64;
+
+    fn add(&mut self, other: &Yield) {
+        self.runs = self.runs.saturating_add(other.runs);
+        self.cpu = self.cpu.saturating_add(other.cpu);
+        self.new_plans = self.new_plans.saturating_add(other.new_plans);
+        self.failed = self.failed.saturating_add(other.failed);
     }
 }
 
@@ -301,6 +331,8 @@ impl Totals {
         self.recheck_cpu = self.recheck_cpu.saturating_add(other.recheck_cpu);
         self.recheck_elapsed = self.recheck_elapsed.saturating_add(other.recheck_elapsed);
         self.guided.add(&other.guided);
+        add_by_name(&mut self.specialists, &other.specialists, Yield::add);
+        keep_first(&mut self.specialists, Yield::NAMES_MAX);
         self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.add_peak(other.peak_memory, other.peak_memory_seed);
@@ -328,7 +360,7 @@ impl Totals {
 /// A key of [`Totals::also_ignored`]. A farm takes no longer name.
 fn symptom_name(property: &str, symptom: &str) -> String {
     let name = format!("{property}: {symptom}");
-    name[..name.floor_char_boundary(256)].into()
+    name[..name.floor_char_boundary(NAME_BYTES_MAX)].into()
 }
 
 /// Walks two maps side by side, since they nearly always have the same names.
@@ -347,6 +379,14 @@ fn add_by_name<T: Default>(
     }
     for (name, other) in new {
         add(sums.entry(name.clone()).or_default(), other);
+    }
+}
+
+/// Bounds a map whose names a build or a farm's worker chooses.
+fn keep_first<T>(map: &mut BTreeMap<String, T>, count: usize) {
+    map.retain(|name, _| name.len() <= NAME_BYTES_MAX);
+    while map.len() > count {
+        map.pop_last();
     }
 }
 

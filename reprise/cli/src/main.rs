@@ -15,6 +15,7 @@ mod ignored;
 mod installation;
 mod jobs;
 mod lines;
+mod precedent_choice;
 mod profile;
 mod search_choice;
 mod show;

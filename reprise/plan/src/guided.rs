@@ -17,6 +17,21 @@ pub enum SearchStep {
     Replay(Box<Plan>, Fingerprint),
     /// Mutate a plan from the corpus around a point of its run.
     Mutate(Box<Plan>, RunPoint),
+    /// Run a precedent, which is the plan of an earlier bug or of a story, as far as the profile allows.
+    Adopt(Box<Plan>),
+    /// Run a variation of a precedent.
+    Vary(Box<Plan>),
+}
+
+impl SearchStep {
+    /// The plan that it starts from, if any.
+    pub fn plan_mut(&mut self) -> Option<&mut Plan> {
+        use SearchStep::*;
+        match self {
+            Propose => None,
+            Replay(plan, _) | Mutate(plan, _) | Adopt(plan) | Vary(plan) => Some(plan),
+        }
+    }
 }
 
 /// A time in a run, and a node that was active then.

@@ -63,8 +63,9 @@ pub enum Request<'a> {
     Fit(Box<Cow<'a, Plan>>, Option<Cow<'a, str>>),
     /// Run the plan.
     Run(Subject<'a>, Tracing, Limits),
-    /// Make one short run of a guided search. Its plan is sent, as a line of JSON, just before it
-    /// runs, so that the driver has it whatever the run does to the process.
+    /// Make one short run of a guided search. Its specialist's name, if it has one, and then its plan
+    /// are sent, as lines of JSON, just before it runs, so that the driver has them whatever the run
+    /// does to the process.
     Search {
         /// Seeds the search. Only a process's first step reads this and the next two fields.
         seed: Seed,

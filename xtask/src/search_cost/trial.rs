@@ -116,6 +116,7 @@ impl Trials<'_> {
         let state = ["--state".into(), text(&scratch.path().join("state"))];
         let mut words = [&self.hunt_words(bug, scratch.path())?[..], &state].concat();
         let (mut cpu, mut runs, mut passed_over, mut found) = (0.0, 0, 0, None);
+        let mut found_by = None;
         while found.is_none() && cpu < args.cap {
             let budget = ["--budget".into(), (args.cap - cpu).to_string()];
             let hunt = self.driver.hunt(&[&words[..], &budget].concat())?;
@@ -129,6 +130,9 @@ impl Trials<'_> {
             for finding in findings {
                 if self.counts(finding) && self.passes_when_clean(bug, finding, &state)? {
                     found = Some(finding["property"].clone());
+                    let mut specialists = hunt["specialists"].as_object().into_iter().flatten();
+                    let finder = specialists.find(|(_, own)| own["failed"] != 0);
+                    found_by = finder.map(|(name, _)| name.clone());
                     continue;
                 }
                 passed_over += 1;
@@ -145,6 +149,7 @@ impl Trials<'_> {
             "cpu_seconds": (cpu * 100.0).round() / 100.0,
             "property": found,
             "guided_runs": runs,
+            "found_by": found_by,
             "failures_passed_over": passed_over,
         }))
     }

@@ -1,6 +1,7 @@
 //! The corpus: a bounded set of short plans, each kept because it was the first to show some
 //! features. It lives in the driver, so it outlasts a build's process and is shared between cores.
 
+use super::precedents::Precedents;
 use fastrand::Rng;
 use reprise_driver::runner::BuildId;
 use reprise_plan::{Fingerprint, GuidedRun, RunPoint, Shares, TraceHash};
@@ -9,10 +10,14 @@ use serde_json::value::RawValue;
 use std::collections::{BTreeMap, BinaryHeap, HashSet};
 use std::sync::Arc;
 
-/// The most plans that a corpus keeps. Replaying them all takes chainkv about a core-minute.
-const PLANS_MAX: usize = 4_096;
+/// A corpus keeps at least so many plans. Replaying them all takes chainkv about a core-minute.
+const PLANS_MIN: usize = 4_096;
+/// Beyond that it keeps so many times the square root of its runs, so replays take an ever smaller part
+/// of the time that it has had.
+const PLANS_PER_ROOT: u64 = 24;
+const PLANS_MAX: usize = 32_768;
 /// Evicting sorts the whole corpus, so it waits until there are this many plans too many.
-const SURPLUS_MAX: usize = PLANS_MAX / 8;
+const SURPLUS_MAX: usize = PLANS_MIN / 8;
 /// An entry lists at most this many features, so that it stays small enough to send to a farm.
 const FEATURES_MAX: usize = 512;
 /// Nor is a plan kept whose text and fingerprint are longer than this, together.
@@ -96,6 +101,7 @@ impl Entry {
 pub struct Corpus {
     build: BuildId,
     entries: BTreeMap<EntryId, Arc<Entry>>,
+    pub(super) precedents: Precedents,
     /// Every feature that an entry has had, and how many of those are of each kind.
     known: HashSet<u64>,
     of_kind: Vec<u32>,
@@ -122,6 +128,7 @@ impl Corpus {
         Corpus {
             build: build.clone(),
             entries: BTreeMap::new(),
+            precedents: Precedents::default(),
             known: HashSet::new(),
             of_kind: vec![0; 256],
             runs: 0,
@@ -147,9 +154,15 @@ impl Corpus {
     /// that plan's run, so that the next build is compared with the latest. A run on its own build is
     /// never replaced. Gives the entries that it has taken.
     pub fn merge_later(&mut self, entries: impl IntoIterator<Item = Entry>) -> Vec<Arc<Entry>> {
-        let mut taken = Vec::new();
+        let (mut taken, mut precedents) = (Vec::new(), Vec::new());
         for entry in entries {
             let id = entry.id();
+            if entry.is_precedent() {
+                let was_known = self.precedents.get(id).is_some();
+                self.insert(entry);
+                precedents.extend(self.precedents.get(id).filter(|_| !was_known));
+                continue;
+            }
             let Some(kept) = self.entries.get_mut(&id) else {
                 taken.extend(self.insert(entry));
                 continue;
@@ -164,19 +177,28 @@ impl Corpus {
         let taken = Vec::from_iter(taken.into_iter().map(|id| (id, self.entries[&id].clone())));
         taken.iter().for_each(|&(id, _)| self.schedule(id));
         // One that keeps changing builds would be queued each time.
-        if self.to_replay.len() > 2 * PLANS_MAX {
+        if self.to_replay.len() > 2 * self.capacity() {
             self.to_replay.sort_unstable();
             self.to_replay.dedup();
         }
         self.evict(SURPLUS_MAX);
-        taken.into_iter().map(|(_, entry)| entry).collect()
+        taken.into_iter().map(|(_, entry)| entry).chain(precedents).collect()
     }
 
-    /// The entries that are worth keeping, the most valuable first.
+    /// The entries that are worth keeping, the most valuable first. Precedents are among them.
     pub fn best(&self) -> Vec<Arc<Entry>> {
+        self.precedents.entries().cloned().chain(self.best_found()).collect()
+    }
+
+    fn capacity(&self) -> usize {
+        ((self.runs.isqrt() * PLANS_PER_ROOT) as usize).clamp(PLANS_MIN, PLANS_MAX)
+    }
+
+    /// The same, but only those that searches have found.
+    pub fn best_found(&self) -> Vec<Arc<Entry>> {
         let mut entries: Vec<_> = self.entries.values().cloned().collect();
         entries.sort_by_cached_key(|entry| std::cmp::Reverse(self.value(entry)));
-        entries.truncate(PLANS_MAX);
+        entries.truncate(self.capacity());
         entries
     }
 
@@ -184,7 +206,8 @@ impl Corpus {
     /// much it takes then.
     pub fn shrink_to(&mut self, bytes_max: usize) -> usize {
         let bytes = |it: &Corpus| {
-            it.entries.values().map(|it| it.bytes()).sum::<usize>() + FEATURE_BYTES * it.known.len()
+            let entries = it.entries.values().chain(it.precedents.entries());
+            entries.map(|entry| entry.bytes()).sum::<usize>() + FEATURE_BYTES * it.known.len()
         };
         if bytes(self) > bytes_max {
             let (mut best, mut sum) = (self.best(), 0);
@@ -193,7 +216,10 @@ impl Corpus {
                 sum += entry.bytes() + FEATURE_BYTES * entry.features.len();
                 sum <= bytes_max / 4 * 3
             });
-            self.keep_only(best);
+            let (precedents, found) = best.into_iter().partition(|entry| entry.is_precedent());
+            self.precedents = Precedents::default();
+            Vec::into_iter(precedents).for_each(|kept| self.precedents.add(Entry::clone(&kept)));
+            self.keep_only(found);
             self.forget_evicted_features();
         }
         bytes(self)
@@ -223,6 +249,10 @@ impl Corpus {
         let text = entry.plan.get();
         let fits = text.len() + entry.fingerprint.0.len() <= TEXT_BYTES_MAX && !text.contains('\n');
         if !fits || self.entries.contains_key(&id) || self.dropped.contains(&id) {
+            return None;
+        }
+        if entry.is_precedent() {
+            self.precedents.add(entry);
             return None;
         }
         entry.features.retain(|feature| !self.known.contains(feature));
@@ -272,10 +302,10 @@ impl Corpus {
     }
 
     fn evict(&mut self, surplus_max: usize) {
-        if self.entries.len() <= PLANS_MAX + surplus_max {
+        if self.entries.len() <= self.capacity() + surplus_max {
             return;
         }
-        self.keep_only(self.best());
+        self.keep_only(self.best_found());
         if self.known.len() > KNOWN_MAX {
             self.forget_evicted_features();
         }
@@ -298,6 +328,7 @@ impl Corpus {
     /// Forgets a plan that no longer fits the system, so that others can claim its features.
     pub(super) fn remove(&mut self, id: EntryId) {
         self.dropped.insert(id);
+        self.precedents.remove(id);
         self.diverged.retain(|&other| other != id);
         if let Some(entry) = self.entries.remove(&id) {
             self.release(&entry.features);

@@ -6,15 +6,15 @@
 //!
 //! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has
 //! the build make it, and runs it a second time if it fails or is to enter the `corpus`. `file`
-//! keeps the corpus between hunts. See `docs/reprise/guide.md`.
+//! keeps the corpus between hunts, and `precedents` has the plans of earlier bugs. See `docs/reprise/guide.md`.
 
 mod corpus;
 mod file;
+mod precedents;
 mod schedule;
 mod searcher;
-mod stories;
 
 pub use corpus::{Change, Corpus, Entry, EntryId};
 pub use file::CorpusFile;
+pub use precedents::read_precedents;
 pub use searcher::{Searcher, Shared, failure_id, may_be_failure_id};
-pub use stories::read_stories;

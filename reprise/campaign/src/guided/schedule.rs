@@ -39,6 +39,20 @@ pub(super) enum Source {
     Replay(Arc<Entry>),
     /// A mutation of a plan of the corpus, around this point or else around any of its faults.
     Mutate(Arc<Entry>, Option<RunPoint>),
+    /// A precedent, and whether to vary it. Its first run is as it is.
+    Precedent(Arc<Entry>, bool),
+}
+
+impl Source {
+    /// What a report calls its runs, unless the build names a specialist.
+    pub fn name(&self) -> &'static str {
+        match self {
+            Source::Propose => "unnamed",
+            Source::Replay(_) => "corpus_replays",
+            Source::Mutate(..) => "corpus_mutations",
+            Source::Precedent(..) => "precedents",
+        }
+    }
 }
 
 /// The choices for one search process.
@@ -74,6 +88,9 @@ impl Schedule {
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
         self.runs += 1;
+        if let Some((entry, has_run)) = corpus.precedents.next(|| rng.u64(..)) {
+            return Source::Precedent(entry, has_run);
+        }
         if rng.usize(..100) < self.diverged_percent(corpus)
             && let Some((entry, point)) = corpus.sample_diverged(rng.usize(..))
         {

@@ -1,7 +1,7 @@
 //! A local hunt's corpus: loaded at the start, shared between cores, and saved as the hunt goes on.
 
 use super::Resources;
-use crate::guided::{CorpusFile, Shared, read_stories};
+use crate::guided::{CorpusFile, Shared};
 use crate::{Campaign, Notice};
 use reprise_plan::Seed;
 use std::io::ErrorKind;
@@ -33,8 +33,8 @@ impl HuntCorpus {
             shared.recorded.extend(failed);
             if let Some(file) = &mut file {
                 file.load(&mut shared.corpus);
-                shared.corpus.merge(read_stories(resources.corpus, &campaign.catalog.system));
             }
+            shared.corpus.merge(resources.precedents.iter().cloned());
             Arc::new(Mutex::new(shared))
         };
         let shared = match campaign.goal.isolated {
@@ -60,8 +60,10 @@ impl HuntCorpus {
         let saved = file.update(|others| {
             let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
             corpus.merge(others);
-            // A plan that has run only once may owe its features to nondeterminism.
-            (corpus.shares.clone(), corpus.best().into_iter().filter(|it| it.confirmed).collect())
+            // A plan that has run only once may owe its features to nondeterminism. Each hunt reads its
+            // precedents from where their owner keeps them.
+            let confirmed = corpus.best_found().into_iter().filter(|entry| entry.confirmed);
+            (corpus.shares.clone(), confirmed.collect())
         });
         let rest = start.elapsed() * IDLE_FACTOR / self.shared.len() as u32;
         self.next_save = Instant::now() + rest.max(SAVE_EVERY);

@@ -8,6 +8,7 @@ mod corpus;
 mod pool;
 mod search;
 
+use crate::guided::Entry;
 use crate::recheck::{EarlierBuilds, LocalRechecker};
 use crate::{Campaign, CampaignId, Error, Grouping, Notice, RecheckTask, State, Throttle};
 use corpus::HuntCorpus;
@@ -65,6 +66,8 @@ pub struct Resources<'a> {
     pub corpus: &'a Path,
     /// Whether to add what the hunt learns to that directory.
     pub saves_corpus: bool,
+    /// The plans of earlier bugs, for the guided search to vary.
+    pub precedents: &'a [Entry],
     /// Gives the build of an earlier campaign, unless it is missing.
     pub builds: &'a dyn Fn(&BuildId) -> Option<Build>,
 }

@@ -7,12 +7,13 @@ use crate::gate::{self, Base};
 use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
+use crate::precedent_choice::PrecedentChoice;
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_campaign::guided::CorpusFile;
+use reprise_campaign::guided::{CorpusFile, Entry, read_precedents};
 use reprise_campaign::recheck::LocalRechecker;
 use reprise_campaign::{
     Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
@@ -90,6 +91,8 @@ pub struct Args {
     resume: Option<Option<String>>,
     #[command(flatten)]
     search: SearchChoice,
+    #[command(flatten)]
+    precedents: PrecedentChoice,
     #[command(flatten)]
     profile: ProfileChoice,
     #[command(flatten)]
@@ -307,11 +310,29 @@ fn corpus_directory(args: &Args, state: &State) -> PathBuf {
     args.search.corpus.clone().unwrap_or_else(|| state.directory().join("corpus"))
 }
 
+fn precedents(
+    args: &Args,
+    state: &State,
+    (goal, build, catalog): (&Goal, &Build, &Catalog),
+) -> Result<Vec<Entry>> {
+    if goal.corpus_name(&catalog.system).is_none() {
+        return Ok(Vec::new());
+    }
+    let stories = reprise_driver::test::stories_in(&corpus_directory(args, state), &catalog.system);
+    let mut all = args.precedents.read(&args.build.like(Some(build)))?;
+    all.extend(read_precedents(&stories, |_| true));
+    let fixed = state.recheck_tasks(build.id(), catalog, None)?.into_iter();
+    let fixed = fixed.filter(|task| task.gone_on.is_some());
+    all.extend(fixed.map(|task| Entry::precedent(task.finding.plan)));
+    Ok(all)
+}
+
 fn hunt_here(cx: &Context, args: &Args, campaign: &Campaign, build: &Build) -> Result<CampaignId> {
     let (mut state, jobs) = (cx.state()?, args.jobs.count());
     let corpus = corpus_directory(args, &state);
     let builds = &|id: &_| cx.earlier_build(id);
-    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true, builds };
+    let precedents = &precedents(args, &state, (&campaign.goal, build, &campaign.catalog))?;
+    let resources = Resources { jobs, corpus: &corpus, saves_corpus: true, precedents, builds };
 
     let interrupted = interrupted()?;
     state.heed(interrupted.clone());
@@ -339,7 +360,10 @@ fn submit<'a>(
 ) -> Result<(Follower<'a>, Status)> {
     let build_id = farm.upload(build)?;
     let corpus = goal.corpus_name(&catalog.system);
-    corpus.iter().for_each(|name| farm::corpus::upload(farm, args.search.corpus.as_deref(), name));
+    if let Some(name) = &corpus {
+        let precedents = precedents(args, &cx.state()?, (goal, build, catalog))?;
+        farm::corpus::upload(farm, args.search.corpus.as_deref(), name, precedents);
+    }
     let mut submission = Submission {
         key: Key::random(),
         rechecks: match goal.recheck {

@@ -5,16 +5,17 @@
 use super::Farm;
 use crate::show::note;
 use anyhow::Result;
-use reprise_campaign::guided::{Corpus, CorpusFile};
+use reprise_campaign::guided::{Corpus, CorpusFile, Entry};
 use reprise_driver::runner::BuildId;
 use reprise_farm::api::{CORPUS_PART_ENTRIES_MAX, CorpusPart};
 use std::path::Path;
 
-/// Gives the farm the directory's plans, if there is a directory. Either way the farm loads its
+/// Gives the farm the precedents, and the directory's plans if there is one. Either way the farm loads its
 /// corpus now, so that a campaign's first leases can have it.
-pub fn upload(farm: &Farm, directory: Option<&Path>, name: &str) {
+pub fn upload(farm: &Farm, directory: Option<&Path>, name: &str, precedents: Vec<Entry>) {
     let (shares, mut entries) =
         directory.map(|it| CorpusFile::new(it, name).read()).unwrap_or_default();
+    entries.extend(precedents);
     loop {
         let rest = entries.split_off(entries.len().min(CORPUS_PART_ENTRIES_MAX));
         let part = CorpusPart { name: name.into(), shares: shares.clone(), entries };
@@ -35,7 +36,7 @@ pub fn download(farm: &Farm, directory: &Path, name: &str, build: &BuildId) {
         Ok(CorpusFile::new(directory, name).update(|saved| {
             let mut corpus = Corpus::new(build);
             corpus.merge(entries.into_iter().chain(saved));
-            (shares, corpus.best())
+            (shares, corpus.best_found())
         })?)
     };
     if let Err(error) = save() {

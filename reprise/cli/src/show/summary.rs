@@ -13,7 +13,7 @@ use anyhow::{Context as _, Result};
 use console::style;
 use reprise_campaign::{
     CampaignId, CampaignStatus, Declaration, Goal, GuidedTotals, IgnoredFinding, Mode, Origin,
-    Report, State, Totals, Verdict,
+    Report, State, Totals, Verdict, Yield,
 };
 use reprise_driver::explain::printable;
 use serde_json::{Value, json};
@@ -93,6 +93,7 @@ pub fn summary(
     }
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
+        text += &specialists(&report.totals);
     }
     if verdict == Verdict::Passed && silent_leases(report) > 0 {
         let leases = counted(silent_leases(report), "lease");
@@ -262,6 +263,25 @@ fn costs(totals: &Totals) -> String {
         + &line("peak memory", &format!("{peak} in one process{since}"))
 }
 
+fn specialists(totals: &Totals) -> String {
+    if totals.specialists.is_empty() {
+        return String::new();
+    }
+    let mut table = Table::new(["", ">runs", ">CPU", ">new", ">failed"]);
+    for (name, &Yield { runs, cpu, new_plans, failed }) in &totals.specialists {
+        table.row([printable(name), grouped(runs), time(cpu), grouped(new_plans), grouped(failed)]);
+    }
+    format!("\n{}\n{}", style("Short runs, by what made them").bold(), table.folded(width()))
+}
+
+fn specialists_json(totals: &Totals) -> Value {
+    Value::from_iter(totals.specialists.iter().map(|(name, own)| {
+        let Yield { runs, cpu, new_plans, failed } = own;
+        let cpu = cpu.as_secs_f64();
+        (name, json!({"runs": runs, "cpu_seconds": cpu, "new_plans": new_plans, "failed": failed}))
+    }))
+}
+
 fn work(report: &Report) -> String {
     if report.stats.is_empty() {
         return String::new();
@@ -412,6 +432,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "coverage": coverage,
         "never_fired": never_json(coverage),
     });
+    json["specialists"] = specialists_json(totals);
     json["known_bugs"] = json!(campaign.goal.declared);
     json["base_build_id"] = json!(campaign.goal.base);
     json["recheck_cpu_seconds"] = totals.recheck_cpu.as_secs_f64().into();

@@ -19,8 +19,8 @@ mod run;
 
 pub use build::{
     Access, Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Process,
-    Provenance, Source, Traced, Use, enclosing_function, forget_repository, git, trace,
-    use_own_sccache,
+    Provenance, REGRESSIONS, Source, Traced, Use, enclosing_function, forget_repository, git,
+    trace, use_own_sccache,
 };
 pub(crate) use build::{is_of_tester, with_debug_information};
 pub use reprise_plan::protocol::Limits;

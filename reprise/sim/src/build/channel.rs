@@ -26,6 +26,10 @@ pub fn send_line(line: &[u8]) {
     with_writer(|writer| writer.write_all(line));
 }
 
+pub fn send_specialist(name: &str) {
+    with_writer(|writer| write_line(writer, &name));
+}
+
 pub fn send_plan(plan: &Plan) {
     with_writer(|writer| write_line(writer, plan).and_then(|()| writer.flush()));
 }

@@ -204,11 +204,12 @@ impl Server {
         mut step: SearchStep,
         limits: Limits,
     ) -> Result<Reply<'static>, PlanError> {
-        if let SearchStep::Replay(plan, _) | SearchStep::Mutate(plan, _) = &mut step {
+        if let Some(plan) = step.plan_mut() {
             Renamed(S::RENAMED).update_plan(plan);
         }
         let search = self.search.as_mut().expect("it has begun");
         let mut prepared = supervised(Limits::default(), || search.prepare(step))?;
+        prepared.specialist().into_iter().for_each(channel::send_specialist);
         loop {
             channel::send_plan(prepared.plan());
             self.recorder.begin_run();

@@ -3,17 +3,20 @@
 //!
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
+//! `precedents` varies the plans of earlier bugs, and `states` tells which states a run rested in.
 
 mod cues;
 mod feature_map;
 mod features;
 mod fingerprint;
 mod hidden_damage;
+mod precedents;
 mod repair;
 mod shared_sites;
 mod shares;
 mod size;
 mod specialists;
+mod states;
 mod strategy;
 
 pub(crate) use specialists::SPECIALISTS;
@@ -78,6 +81,11 @@ impl PreparedRun {
     pub fn plan(&self) -> &Plan {
         &self.candidate.plan
     }
+
+    /// The specialist that made it, if the step was a proposal.
+    pub fn specialist(&self) -> Option<&'static str> {
+        self.candidate.specialist()
+    }
 }
 
 impl Search {
@@ -114,6 +122,10 @@ impl Search {
                 let at = at.min(plan.calm_at + self.rules.calm);
                 self.strategy.branch(&plan, at, NodeId(node.0 % self.catalog.nodes))
             }
+            SearchStep::Adopt(plan) => {
+                self.strategy.adopt(precedents::fitted(&plan, &self.rules, &self.catalog)?)
+            }
+            SearchStep::Vary(plan) => self.strategy.vary(&plan)?,
             SearchStep::Propose => self.strategy.propose(),
         };
         let is_whole = self.rng.below(RUNS_PER_WHOLE_CALM) == 0;

@@ -15,6 +15,7 @@ impl Searcher {
         if let (Some(id), Some((_, schedule))) = (id, &mut self.process) {
             schedule.note_seen(id);
         }
+        self.plans_offered += u64::from(id.is_some());
         id.is_some()
     }
 

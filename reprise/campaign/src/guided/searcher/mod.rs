@@ -5,7 +5,7 @@ mod failures;
 
 use super::corpus::{Change, Corpus, Entry};
 use super::schedule::{Schedule, Source};
-use crate::{Batch, Goal, Mode, Profile};
+use crate::{Batch, Goal, GuidedTotals, Mode, Profile, Yield};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
 use reprise_driver::triage::{FailureType, KnownBug};
@@ -83,6 +83,8 @@ pub struct Searcher {
     /// The seconds that it was given before any seed had earned them.
     advance: f64,
     steps: u64,
+    /// How many of its plans the corpus has taken as candidates.
+    plans_offered: u64,
     false_starts: u32,
     /// The JSON of the plan that the latest step was about. It is empty if none began.
     latest_plan: Vec<u8>,
@@ -105,6 +107,7 @@ impl Searcher {
             credit: 0.0,
             advance: 0.0,
             steps: 0,
+            plans_offered: 0,
             false_starts: 0,
             latest_plan: Vec::new(),
             unshared: VecDeque::new(),
@@ -247,10 +250,20 @@ impl Searcher {
         }
         self.process = Some((process, schedule));
         match (result, source) {
-            (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),
+            (Some(Ok(mut result)), source) => {
+                let name = result.specialist.take().unwrap_or_else(|| source.name().into());
+                let (cpu, offered) = (result.cpu, self.plans_offered);
+                self.charge_precedents(&source, &result.end);
+                self.take_result(runner, result, &source, batch)?;
+                let totals = &mut batch.tally.totals;
+                let GuidedTotals { runs, failed, .. } = totals.guided;
+                let new_plans = self.plans_offered - offered;
+                totals.specialists.insert(name, Yield { runs, cpu, new_plans, failed });
+                Ok(())
+            }
             (
                 None | Some(Err(RunError::Invalid(_))),
-                Source::Replay(it) | Source::Mutate(it, _),
+                Source::Replay(it) | Source::Mutate(it, _) | Source::Precedent(it, _),
             ) => {
                 self.shared().corpus.remove(it.id());
                 batch.tally.totals.guided.plans_dropped += 1;
@@ -261,11 +274,19 @@ impl Searcher {
         }
     }
 
+    fn charge_precedents(&self, source: &Source, end: &StepEnd) {
+        let events = if let StepEnd::Finished(run) = end { run.events } else { 0 };
+        let id = if let Source::Precedent(entry, _) = source { Some(entry.id()) } else { None };
+        self.shared().corpus.precedents.charge(id, events);
+    }
+
     /// `None` if this driver cannot read the source's plan.
     fn request(&mut self, source: &Source) -> Option<SearchStep> {
         Some(match source {
             Source::Propose => SearchStep::Propose,
             Source::Replay(entry) => SearchStep::Replay(plan_of(entry)?, entry.fingerprint.clone()),
+            Source::Precedent(entry, false) => SearchStep::Adopt(plan_of(entry)?),
+            Source::Precedent(entry, true) => SearchStep::Vary(plan_of(entry)?),
             Source::Mutate(entry, Some(point)) => SearchStep::Mutate(plan_of(entry)?, *point),
             Source::Mutate(entry, None) => {
                 let plan = plan_of(entry)?;
@@ -278,7 +299,7 @@ impl Searcher {
     fn take_result(
         &mut self,
         runner: &mut Runner,
-        StepResult { plan, end, cpu }: StepResult,
+        StepResult { plan, end, cpu, .. }: StepResult,
         source: &Source,
         batch: &mut Batch,
     ) -> Result<(), RunError> {

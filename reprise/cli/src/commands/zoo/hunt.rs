@@ -46,6 +46,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         jobs: args.jobs.count(),
         corpus: &corpus,
         saves_corpus: false,
+        precedents: &[],
         builds: &|_| None,
     };
     let mut rows = Vec::new();

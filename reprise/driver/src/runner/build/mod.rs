@@ -38,6 +38,9 @@ pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols, with_debug_information};
 pub use tracer::{Access, Process, Traced, Use, trace};
 
+/// The folder, beside a system's manifest or description, that holds the plans of its fixed bugs.
+pub const REGRESSIONS: &str = "regressions";
+
 use crate::runner::Supervisor;
 use reprise_plan::protocol::EXECUTABLES_MARK;
 use std::collections::BTreeMap;
@@ -91,6 +94,11 @@ impl Source {
     /// The root of its workspace.
     pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
         Ok(workspace::Workspace::of(self)?.root)
+    }
+
+    /// The folders that hold the plans of the package's earlier bugs. They need not exist.
+    pub fn precedents(&self) -> Result<Vec<PathBuf>, BuildError> {
+        Ok(workspace::Workspace::of(self)?.precedents)
     }
 
     /// The simulation that holds `directory`, if one does, and whether it declares any feature.

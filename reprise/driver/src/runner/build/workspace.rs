@@ -21,6 +21,8 @@ pub struct Workspace {
     pub wrapped: Vec<String>,
     /// The paths of variables that keep entropy, beyond the well-known ones.
     pub generators: Vec<String>,
+    /// The folders that hold the plans of its earlier bugs.
+    pub precedents: Vec<PathBuf>,
     /// The folders into which cargo has put the sources of downloaded packages.
     pub downloads: BTreeSet<PathBuf>,
     /// Those of them that are in cargo's home, and so are not vendored.
@@ -72,6 +74,7 @@ impl Workspace {
             binary: binary.name.clone(),
             wrapped: wrapped(&metadata),
             generators: strings(package, "/reprise/generators"),
+            precedents: precedents(package),
             cached: cached.cloned().collect(),
             downloads,
             neighbours: local.iter().map(|p| folder(p)).filter(|f| !f.starts_with(&root)).collect(),
@@ -166,6 +169,13 @@ fn wrapped(metadata: &Metadata) -> Vec<String> {
         package.name.starts_with("reprise") && package.metadata.get("linker").is_some()
     });
     build.map(|build| strings(build, "/linker/wrap")).unwrap_or_default()
+}
+
+fn precedents(package: &Package) -> Vec<PathBuf> {
+    let key = "/reprise/precedents";
+    let named = package.metadata.pointer(key).map(|_| strings(package, key));
+    let names = named.unwrap_or_else(|| vec![super::REGRESSIONS.into()]);
+    names.iter().map(|name| folder(package).join(name)).collect()
 }
 
 /// A list in a package's `metadata` table.

@@ -32,6 +32,8 @@ pub struct SearchProcess {
 pub struct StepResult {
     /// The JSON of the plan that ran. It is empty if none began.
     pub plan: Vec<u8>,
+    /// The specialist that made that plan, if the build named one.
+    pub specialist: Option<String>,
     /// How the run ended.
     pub end: StepEnd,
     /// The step's CPU time.
@@ -81,11 +83,16 @@ impl Runner {
         let SearchProcess { process, seed, profile, shares, steps, first_peak_memory, plan } =
             search;
         let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
+        let is_of_precedent = matches!(step, SearchStep::Adopt(_) | SearchStep::Vary(_));
         let request =
             Request::Search { seed: *seed, profile, shares, hunt_runs, step, limits: self.limits };
         plan.clear();
+        let mut specialist = None;
         let reply = process.ask(&request, &mut |line| {
-            line.clone_into(plan);
+            match line {
+                [b'"', ..] => specialist = serde_json::from_slice(line).ok(),
+                _ => line.clone_into(plan),
+            }
             Ok(())
         })?;
         let (end, cpu_micros) = match reply {
@@ -95,8 +102,9 @@ impl Runner {
                 (StepEnd::Died(Box::new(failure)), Some(crash.cpu_micros))
             }
             None => (StepEnd::Vanished, None),
-            // The error is about the request as a whole, and not about a field of a plan.
-            Some(Reply::Refused(error)) if error.field == "." => {
+            // The error is about the request as a whole, and not about a field of a plan. A build
+            // that knows no precedents is searched without them.
+            Some(Reply::Refused(error)) if error.field == "." && !is_of_precedent => {
                 let why = "this build was made by another version of reprise; rebuild it";
                 return Err(RunError::Process(why.into()));
             }
@@ -109,7 +117,7 @@ impl Runner {
             process.retired |= peak > *first_peak_memory.get_or_insert(peak) + GROWTH_BYTES_MAX;
         }
         let cpu = cpu_micros.map_or(Duration::ZERO, |micros| process.charge(micros));
-        Ok(StepResult { plan: std::mem::take(plan), end, cpu })
+        Ok(StepResult { plan: std::mem::take(plan), specialist, end, cpu })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Makes the short plans of a guided search, which are dense with faults.
 //!
 //! `patterns` and `quorum_shift` add groups of related faults, `mutation` changes an existing plan,
-//! and `draws` has the small choices. All times are multiples of the system's *reaction time*: how
+//! `steps` goes on from one, and `draws` has the small choices. All times are multiples of the system's *reaction time*: how
 //! long it takes to react to a fault, as given by the high end of the profile's `aim.episode_gap`.
 
 mod backdrops;
@@ -13,6 +13,9 @@ mod patterns;
 mod quorum_shift;
 mod reflexes;
 mod shapes;
+mod steps;
+
+pub(crate) use steps::{Nodes, Standing, Stepper};
 
 use super::Expansion;
 use crate::profile::{Range, Rules};

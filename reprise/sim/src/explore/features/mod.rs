@@ -10,9 +10,11 @@ mod margins;
 
 pub(super) use extractor::Extractor;
 
-use crate::expand::Moment;
+use super::states::Trail;
+use crate::expand::{Moment, Standing};
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
+use std::rc::Rc;
 
 /// What a run showed, apart from its outcome.
 #[derive(Default)]
@@ -25,6 +27,8 @@ pub(super) struct RunFeatures {
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.
     pub settled: Option<Moment>,
+    /// The statuses that it showed, if facts are wanted.
+    pub trail: Option<Trail>,
     /// In events.
     pub cost: u64,
 }
@@ -61,6 +65,8 @@ pub(super) enum Detail {
         step: &'static str,
         target: NodeId,
     },
+    /// The run had come to rest.
+    State(Rc<Standing>),
     /// How near the run came to breaking the rule that `measure` is the hash of.
     Margin {
         measure: u64,

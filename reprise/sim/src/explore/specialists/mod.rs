@@ -10,8 +10,8 @@
 //! and no features, so only new plans are made. Those are later mutated like any others.
 //!
 //! To try it, set the other shares to 0 under `[guided.shares]` in a profile, and run
-//! `hunt --guided`. Some plans are random even then. No report counts runs by specialist, but the
-//! first line of a corpus file has each one's present share, as a percentage of its base share.
+//! `hunt --guided`. Some plans are random even then. `--full` lists what each specialist cost and
+//! found.
 
 use super::cues::Cue;
 use super::feature_map::{Entry, FeatureMap};
@@ -58,6 +58,7 @@ specialists! {
     comebacks: [8, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
+    rare_states: [90, 0],
     // Only executables have threads, and their profile gives it a share.
     thread_races: [0, 0],
 }
@@ -71,6 +72,9 @@ pub(super) const FOR_SAFETY: [&str; 4] = ["cycles", "regroupings", "held_steps",
 
 /// One that has no share unless the profile allows steps of a runbook.
 pub(super) const FOR_RUNBOOKS: &str = "interrupted_steps";
+
+/// One that begins only once a hunt has had time to find the shallow bugs, unless the profile names it.
+pub(super) const FOR_LONG_HUNTS: &str = "rare_states";
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
 
