@@ -343,6 +343,9 @@ impl System for ChainKv {
     }
 
     fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        if self.checks.chains.losses.any_accepted() {
+            world.note_excuse("any lost writes, since an operator accepted a loss");
+        }
         world.reported(self.runbook.check_reports(self.workload.orders()))?;
         self.checks.finish(world, &self.record, &self.workload)
     }

@@ -1,6 +1,7 @@
 //! Statistics over many seeds. Two tallies can be added, so threads and workers each keep their
 //! own.
 
+use crate::{Gap, GapExample, Gaps};
 use reprise_driver::runner::{MISMATCH, Run};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{GuidedRun, Outcome, Seed};
@@ -76,6 +77,9 @@ pub struct Totals {
     /// The guided search's part.
     #[serde(default)]
     pub guided: GuidedTotals,
+    /// What the runs left untested.
+    #[serde(default, skip_serializing_if = "Gaps::is_empty")]
+    pub gaps: Gaps,
     /// What each specialist, and each other source of short runs, cost and found.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub specialists: BTreeMap<String, Yield>,
@@ -97,6 +101,8 @@ pub struct GuidedTotals {
     pub cut_short: u64,
     /// Those that were run again in another process.
     pub second_runs: u64,
+    /// Those that were run again with the damage that the fault budget had withheld.
+    pub runs_beyond_budget: u64,
     /// Those that are on record as failing.
     pub failed: u64,
     /// Those that failed and were left out, which only earlier versions did.
@@ -136,6 +142,7 @@ impl GuidedTotals {
             (&mut self.runs, other.runs),
             (&mut self.cut_short, other.cut_short),
             (&mut self.second_runs, other.second_runs),
+            (&mut self.runs_beyond_budget, other.runs_beyond_budget),
             (&mut self.failed, other.failed),
             (&mut self.failures_unrecorded, other.failures_unrecorded),
             (&mut self.failures_ignored, other.failures_ignored),
@@ -230,7 +237,7 @@ impl Tally {
         for (kind, times) in &run.faults {
             slot(&mut self.totals.faults, kind).add(count(*times));
         }
-        for &(ref name, total) in &run.stats {
+        for &(ref name, total) in run.stats.iter().filter(|(name, _)| !Gaps::is_gap(name)) {
             slot(&mut self.totals.stats, name).add(Count { seeds: 0, total });
         }
         self.totals.add_probes(run.probe_hits.iter().map(|&hits| count(hits)));
@@ -245,6 +252,11 @@ impl Tally {
             slot(&mut totals.also_ignored_seeds, &name).push(seed);
         }
         for (name, &value) in &outcome.stats {
+            if Gaps::is_gap(name) {
+                let cheapest = Some((outcome.events, GapExample::Seed(seed)));
+                totals.gaps.note(name, &Gap { runs: 1, cheapest });
+                continue;
+            }
             slot(&mut totals.stats, name).add(Count::of_one_seed(value));
             if value > 0 {
                 *slot(&mut self.histograms, name).entry(three_digits(value)).or_default() += 1;
@@ -331,6 +343,7 @@ impl Totals {
         self.recheck_cpu = self.recheck_cpu.saturating_add(other.recheck_cpu);
         self.recheck_elapsed = self.recheck_elapsed.saturating_add(other.recheck_elapsed);
         self.guided.add(&other.guided);
+        self.gaps.add(&other.gaps);
         add_by_name(&mut self.specialists, &other.specialists, Yield::add);
         keep_first(&mut self.specialists, Yield::NAMES_MAX);
         self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());

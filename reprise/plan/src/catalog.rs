@@ -75,6 +75,11 @@ impl Catalog {
     /// A run that did without some of what the user gave. A name, `: ` and the reason follow.
     pub const UNUSED_INPUT: &str = "not acted on: ";
 
+    /// A run in which the fault budget withheld that damage.
+    pub const WITHHELD: &str = "withheld: ";
+    /// One in which a check let something pass, for that reason.
+    pub const EXCUSED: &str = "excused: ";
+
     /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {
         [
@@ -87,6 +92,8 @@ impl Catalog {
             Self::UNREAD_KEYS,
             Self::READ_KEYS,
             Self::UNUSED_INPUT,
+            Self::WITHHELD,
+            Self::EXCUSED,
         ]
         .iter()
         .any(|it| stat.starts_with(it))

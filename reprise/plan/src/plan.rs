@@ -49,6 +49,10 @@ pub struct Plan {
     /// them, so the shrinker and `verify` add none.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forbidden_faults: Vec<FaultKind>,
+    /// Whether to do even the damage that the system does not claim to survive. It need then only stay
+    /// correct, and may stop serving.
+    #[serde(default, skip_serializing_if = "crate::fault::is_default")]
+    pub beyond_budget: bool,
     /// What clients do.
     pub workload: Workload,
     /// What goes wrong. A fault's random choices do not depend on its place in this list.

@@ -17,7 +17,7 @@ use crate::workload::{Goal, Workload};
 use chainkv_core::{NODES, ReadMode, Wait};
 use reprise::linearizability::OpId;
 use reprise::plan::Violation;
-use reprise::{NodeId, Span};
+use reprise::{Inspector, NodeId, Span};
 use std::mem::discriminant;
 
 pub const PROPERTY: (&str, &str) =
@@ -51,6 +51,7 @@ pub fn check_answered(
 }
 
 pub fn check_recovered(
+    world: &dyn Inspector,
     record: &Record,
     chains: &Chains,
     workload: &Workload,
@@ -65,7 +66,13 @@ pub fn check_recovered(
     // `room.rs` checks that it has.
     let full = if are_disks_small { workload.operator.full_disks().count() } else { 0 };
     let lacks_room = full > NODES / 2 || (full > 0 && goal == Goal::WholeChain);
-    if !chains.has_survivor() || (has_only_copies && had_data) || lacks_room {
+    let excuses = [
+        (!chains.has_survivor(), "no recovery, since every copy was lost"),
+        (has_only_copies && had_data, "no recovery, since only blank disks have copies"),
+        (lacks_room, "no recovery, since the data has outgrown a disk"),
+    ];
+    if let Some((_, reason)) = excuses.iter().find(|(applies, _)| *applies) {
+        world.note_excuse(reason);
         return check_running(workload);
     }
     let alike = |other: Goal| match (goal, other) {

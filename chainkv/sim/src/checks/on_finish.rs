@@ -34,6 +34,7 @@ impl Checks {
         };
         world.reported(self.check_disks(world, record, workload))?;
         world.reported(liveness::check_recovered(
+            world,
             record,
             &self.chains,
             workload,

@@ -50,7 +50,8 @@ impl Source {
             Source::Propose => "unnamed",
             Source::Replay(_) => "corpus_replays",
             Source::Mutate(..) => "corpus_mutations",
-            Source::Precedent(..) => "precedents",
+            Source::Precedent(_, false) => "precedent_replays",
+            Source::Precedent(_, true) => "precedents",
         }
     }
 }

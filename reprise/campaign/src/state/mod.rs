@@ -6,6 +6,7 @@
 mod campaigns;
 mod column;
 mod findings;
+mod gaps;
 mod holder;
 mod import;
 mod rechecks;

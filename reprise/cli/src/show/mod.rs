@@ -3,6 +3,7 @@
 mod coverage;
 pub mod farm;
 mod finding;
+mod gaps;
 mod junit;
 mod lines;
 mod markdown;

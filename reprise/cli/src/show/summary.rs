@@ -3,6 +3,7 @@
 use super::Table;
 use super::coverage::{coverage_text, never_json, never_text};
 use super::finding::{earlier_text, finding_json, finding_text, recheck_json, unlisted};
+use super::gaps::{gaps_json, gaps_overview, gaps_text};
 use super::junit::{junit, junit_for_error};
 use super::lines::{lines_json, statements};
 use super::markdown::{markdown, markdown_for_error};
@@ -87,13 +88,14 @@ pub fn summary(
         })?;
     }
     let mut text = overview(state, report);
+    text.extend(gaps_overview(report).filter(|_| !detail.full).map(|gaps| line("left out", &gaps)));
     for (index, (statement, places)) in lines.into_iter().flat_map(statements).enumerate() {
         text += &line(if index == 0 { "lines" } else { "" }, &statement);
         text.extend(places.iter().map(|place| line("", &format!("  {}", printable(place)))));
     }
     if detail.full {
         text += &(costs(&report.totals) + &work(report) + &coverage_text(&report.coverage));
-        text += &specialists(&report.totals);
+        text += &(specialists(&report.totals) + &gaps_text(state, report));
     }
     if verdict == Verdict::Passed && silent_leases(report) > 0 {
         let leases = counted(silent_leases(report), "lease");
@@ -432,6 +434,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
         "coverage": coverage,
         "never_fired": never_json(coverage),
     });
+    json["gaps"] = gaps_json(state, report);
     json["specialists"] = specialists_json(totals);
     json["known_bugs"] = json!(campaign.goal.declared);
     json["base_build_id"] = json!(campaign.goal.base);

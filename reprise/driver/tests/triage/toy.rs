@@ -359,6 +359,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
         luck: Seed(seed),
         luck_changes: Vec::new(),
         script: None,
+        beyond_budget: false,
         report: Default::default(),
         starts_at: Span::ZERO,
         calm_at: Span::secs(570),

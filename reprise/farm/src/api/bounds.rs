@@ -319,6 +319,8 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let times = [totals.cpu, totals.elapsed, slowest];
     require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
+    within(2 << 20, "a tally's gaps", &totals.gaps)?;
+    within(64 << 10, "a tally's specialists", &totals.specialists)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());

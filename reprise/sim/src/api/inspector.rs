@@ -38,6 +38,10 @@ pub trait Inspector {
     /// no fix of that property from a build that has stopped saying so.
     fn note_check(&self, _name: &str) {}
 
+    /// Says that a check has let something pass, and why. A hunt counts the runs for each reason, and
+    /// keeps the cheapest, so that an excuse which hides a bug can be seen. Put no numbers in it.
+    fn note_excuse(&self, _reason: &str) {}
+
     /// Whether a search is making this run. It steers by violations that the plan does not report,
     /// so a check for damage that clients have yet to see is then worth making.
     fn is_searched(&self) -> bool {
@@ -209,4 +213,15 @@ pub enum DamageKind {
     Spare,
     /// Bit rot or a misdirected write.
     Corruption,
+}
+
+impl DamageKind {
+    pub(crate) fn name(self) -> &'static str {
+        match self {
+            DamageKind::Wipe => "wipe",
+            DamageKind::Rollback => "rollback",
+            DamageKind::Spare => "spare",
+            DamageKind::Corruption => "corruption",
+        }
+    }
 }

@@ -50,6 +50,7 @@ impl Expansion<'_> {
             luck: self.seed,
             luck_changes: Vec::new(),
             script: None,
+            beyond_budget: false,
             starts_at: Span::ZERO,
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,

@@ -37,6 +37,7 @@ pub(super) fn cap(plan: &mut Plan, rules: &Rules, catalog: &Catalog) -> Result<b
     plan.fixed_settings = rules.fixed_settings();
     plan.forbidden_faults = rules.forbidden_faults();
     let before = plan.clone();
+    plan.beyond_budget = false;
     plan.calm_for = plan.calm_for.min(rules.calm);
     plan.faults.retain(|fault| allows(rules, fault));
     repair_settings(plan, rules);

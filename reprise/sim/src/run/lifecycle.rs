@@ -6,7 +6,8 @@ use crate::luck::{Purpose, mix};
 use crate::world::{Context, Due, NEVER, Power, Task, UnfinishedJob};
 use crate::{Damage, DamageKind, Observation, Rng, Survival, afterlife};
 use reprise_host::{Host, NodeId};
-use reprise_plan::{Action, Actor, Effect, EventKind, UnsyncedChange};
+use reprise_plan::{Action, Actor, Catalog, Effect, EventKind, UnsyncedChange};
+use std::collections::BTreeSet;
 
 /// A supervisor restarts a process after this long, doubled for each quick exit in a row.
 const RESTART_DELAY: u64 = 100_000;
@@ -65,7 +66,7 @@ impl Simulation<'_, '_> {
         let mut held_jobs = Vec::new();
         if let Some(fault) = striking {
             let damage = damage_by(&self.world.faults[fault].fault.action);
-            if damage.is_some_and(|kind| self.fault_budget(node, kind) == Survival::Nothing) {
+            if damage.is_some_and(|kind| !self.may_damage(node, kind)) {
                 return self.world.withhold(fault, node);
             }
             let Some(jobs) = self.world.meet_kill(node) else { return };
@@ -309,7 +310,7 @@ impl Simulation<'_, '_> {
     pub(super) fn damage(&mut self, fault: usize, node: NodeId, cause: u64) {
         let rot = self.world.faults[fault].fault.action == Action::BitRot;
         let stray_write = self.world.machine(node).stray_write.take_if(|_| !rot);
-        if self.fault_budget(node, DamageKind::Corruption) == Survival::Nothing {
+        if !self.may_damage(node, DamageKind::Corruption) {
             return self.world.withhold(fault, node);
         }
         let mut rng = self.world.fault_rng(fault, node, 5);
@@ -327,14 +328,29 @@ impl Simulation<'_, '_> {
         }
     }
 
+    /// Whether the fault budget allows this damage. If not, the run notes what it has left out.
+    pub(super) fn may_damage(&self, node: NodeId, kind: DamageKind) -> bool {
+        let is_allowed = self.fault_budget(node, kind) != Survival::Nothing;
+        if !is_allowed && node.0 < self.world.node_count {
+            let earlier = BTreeSet::from_iter(self.world.damage.iter().map(|old| old.kind.name()));
+            let after = if earlier.is_empty() { "" } else { " after " };
+            let what = [kind.name(), after, &Vec::from_iter(earlier).join(", ")].concat();
+            self.world.note_gap(Catalog::WITHHELD, &what);
+        }
+        is_allowed
+    }
+
     /// What the system would claim to survive if this damage were added.
-    pub(super) fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
+    fn fault_budget(&self, node: NodeId, kind: DamageKind) -> Survival {
         if node.0 >= self.world.node_count {
             // It claims nothing of the operator's machine, or of one that was replaced.
             return Survival::Nothing;
         }
         let damage = Damage { node, kind, at: self.world.plan_time(self.world.now) };
-        self.checks.survives(&self.world, &[&self.world.damage[..], &[damage]].concat())
+        match self.checks.survives(&self.world, &[&self.world.damage[..], &[damage]].concat()) {
+            Survival::Nothing if self.world.plan.beyond_budget => Survival::SafetyOnly,
+            claim => claim,
+        }
     }
 
     pub(super) fn record_damage(&mut self, node: NodeId, kind: DamageKind) {

@@ -481,6 +481,7 @@ impl Simulation<'_, '_> {
             .into_iter()
             .chain([("bursts", bursts), ("load_windows", load_windows)])
             .chain(longer_calm);
+        let gaps = world.gaps.take().into_iter().map(|name| (name, 1));
         let probes = world.sites.probes.iter();
         let last_hits =
             probes.clone().map(|probe| (probe.hits > 0).then(|| world.plan_time(probe.last_hit)));
@@ -490,7 +491,7 @@ impl Simulation<'_, '_> {
             trace_hash: TraceHash(world.recorder.digest.0),
             events: world.recorder.events,
             simulated,
-            stats: stats.map(|(name, count)| (name.into(), count)).collect(),
+            stats: stats.map(|(name, count)| (name.into(), count)).chain(gaps).collect(),
             probe_hits: probes.map(|probe| probe.hits).collect(),
             probe_last_hit: last_hits.collect(),
             turns: world.chooser.taken,

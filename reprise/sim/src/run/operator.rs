@@ -6,7 +6,7 @@
 use super::Simulation;
 use crate::disk::{AwaitedCall, Drive, FileSystem, Mount};
 use crate::world::{Context, Due, Input, Power, Task, World};
-use crate::{AllowedLoss, BegunStep, DamageKind, Errand, Stage, Step, Survival, Whom};
+use crate::{AllowedLoss, BegunStep, DamageKind, Errand, Stage, Step, Whom};
 use reprise_host::{NodeId, Span};
 use reprise_plan::{Action, Actor, Effect, EventKind};
 use std::collections::{BTreeMap, VecDeque};
@@ -397,7 +397,7 @@ impl Simulation<'_, '_> {
     /// Returns whether the step can go on.
     fn empty_disk(&mut self, work: &Work, node: NodeId) -> bool {
         let (survival, is_declared) = (self.world.survival, work.step.goes_back_to.is_some());
-        if !is_declared && self.fault_budget(node, DamageKind::Wipe) == Survival::Nothing {
+        if !is_declared && !self.may_damage(node, DamageKind::Wipe) {
             // Beginning again would not help, so such a step goes on with the disk as it is.
             return work.step.must_finish;
         }

@@ -2,7 +2,7 @@
 
 use super::Simulation;
 use crate::world::{Due, NEVER, Power};
-use crate::{DamageKind, Observation, Survival};
+use crate::{DamageKind, Observation};
 use reprise_host::NodeId;
 use reprise_plan::{Actor, Effect};
 
@@ -12,7 +12,7 @@ impl Simulation<'_, '_> {
         // An operator who is working on a machine does not replace it meanwhile.
         let is_claimed = self.world.now < self.world.calm_at
             && !self.world.machine(node).is_held_down
-            && self.fault_budget(node, DamageKind::Spare) != Survival::Nothing;
+            && self.may_damage(node, DamageKind::Spare);
         let Some(old) = self.world.number_for_replaced().filter(|_| is_claimed) else {
             return self.world.withhold(fault, node);
         };

@@ -33,6 +33,10 @@ pub(super) fn judge<S: System>(
             *violation = sift(&plan.report, found, ignored, also_ignored);
             violation.is_some()
         });
+        if twins > 0 && violation.is_none() && ignored.is_none() {
+            let reason = "a lapse of service, since a twin of the run did little better";
+            outcome.stats.insert([Catalog::EXCUSED, reason].concat(), 1);
+        }
         outcome.stats.insert("twins".into(), twins);
     }
     if outcome.violation.is_none() {

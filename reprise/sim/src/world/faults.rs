@@ -199,6 +199,11 @@ impl World<'_> {
         self.recorder.note(|| Effect::Fault { index, what: what() });
     }
 
+    /// Notes something that the run has left untested. `kind` is the start of its statistic's name.
+    pub fn note_gap(&self, kind: &str, reason: &str) {
+        self.gaps.borrow_mut().insert([kind, reason].concat());
+    }
+
     /// Takes a node off the list of those that a fault struck.
     pub fn withhold(&mut self, fault: usize, node: NodeId) {
         let state = &mut self.faults[fault];

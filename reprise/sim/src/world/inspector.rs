@@ -69,6 +69,10 @@ impl Inspector for World<'_> {
         self.checks_made.add(name);
     }
 
+    fn note_excuse(&self, reason: &str) {
+        self.note_gap(reprise_plan::Catalog::EXCUSED, reason);
+    }
+
     fn is_searched(&self) -> bool {
         self.recorder.watcher.wants_samples()
     }

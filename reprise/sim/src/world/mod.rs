@@ -116,6 +116,8 @@ pub(crate) struct World<'a> {
     pub ignored: RefCell<Option<Violation>>,
     pub also_ignored: RefCell<Vec<IgnoredSymptom>>,
     pub checks_made: checks_made::ChecksMade,
+    /// The statistics that say which faults were withheld, and which failures excused.
+    pub gaps: std::cell::RefCell<std::collections::BTreeSet<String>>,
     /// For a search, the first violation of each property that the plan leaves out.
     pub unreported: RefCell<Vec<Violation>>,
     /// Whether the run has come to its final checks.
@@ -253,6 +255,7 @@ impl<'a> World<'a> {
             ignored: RefCell::default(),
             also_ignored: RefCell::default(),
             checks_made: checks_made::ChecksMade::new(),
+            gaps: Default::default(),
             has_reached_end: false,
             counts: Counts::default(),
         };

@@ -2,10 +2,11 @@
 
 mod candidates;
 mod failures;
+mod gaps;
 
 use super::corpus::{Change, Corpus, Entry};
 use super::schedule::{Schedule, Source};
-use crate::{Batch, Goal, GuidedTotals, Mode, Profile, Yield};
+use crate::{Batch, Gaps, Goal, GuidedTotals, Mode, Profile, Yield};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
 use reprise_driver::triage::{FailureType, KnownBug};
@@ -38,6 +39,7 @@ pub struct Shared {
     pub recorded: HashSet<Seed>,
     failures: BTreeMap<FailureType, u64>,
     checked_per_failure_type: u64,
+    gaps: Gaps,
 }
 
 impl Shared {
@@ -47,8 +49,8 @@ impl Shared {
     /// of one type, the `n`th is checked in a fresh process with a chance of that number over `n`.
     /// The rest get an ordinary second run.
     pub fn new(build: &BuildId, checked_per_failure_type: u64) -> Shared {
-        let (recorded, failures) = Default::default();
-        Shared { corpus: Corpus::new(build), recorded, failures, checked_per_failure_type }
+        let (recorded, failures, gaps) = Default::default();
+        Shared { corpus: Corpus::new(build), recorded, failures, checked_per_failure_type, gaps }
     }
 }
 
@@ -85,6 +87,8 @@ pub struct Searcher {
     steps: u64,
     /// How many of its plans the corpus has taken as candidates.
     plans_offered: u64,
+    /// The latest step that went beyond the fault budget.
+    went_beyond_at: u64,
     false_starts: u32,
     /// The JSON of the plan that the latest step was about. It is empty if none began.
     latest_plan: Vec<u8>,
@@ -108,6 +112,7 @@ impl Searcher {
             advance: 0.0,
             steps: 0,
             plans_offered: 0,
+            went_beyond_at: 0,
             false_starts: 0,
             latest_plan: Vec::new(),
             unshared: VecDeque::new(),
@@ -328,6 +333,7 @@ impl Searcher {
         if let Some(violation) = run.violation.take() {
             return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
         }
+        self.note_gaps(runner, &plan, &run, batch)?;
         if run.ignored {
             // Some are recorded, so that the user, `verify` and the gate can look at them.
             let mut left_out =

@@ -214,6 +214,7 @@ impl<'a> Expansion<'a> {
             luck: self.seed,
             luck_changes: Vec::new(),
             script: None,
+            beyond_budget: false,
             starts_at: Span::ZERO,
             calm_at: Span::ZERO,
             calm_for: self.rules.calm,
