@@ -86,6 +86,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
+- [Precedents and abstract states](precedents-and-states.md)
+- [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
 - [Reaching a system's limits](reaching-limits.md)
 - [The opening of a wide hunt](the-opening-of-a-wide-hunt.md)

@@ -106,7 +106,7 @@ pub struct Corpus {
     known: HashSet<u64>,
     of_kind: Vec<u32>,
     /// The short runs that all hunts together have made with this corpus, roughly.
-    runs: u64,
+    pub(super) runs: u64,
     /// The entries that have not run on this build yet.
     to_replay: Vec<EntryId>,
     /// It replays only one in so many of those first, and leaves the rest to other corpora like it.
@@ -463,4 +463,24 @@ fn known_issue_the_cores_of_a_farm_leave_some_old_plans_unreplayed() {
         corpus.to_replay
     });
     assert_eq!(replays.collect::<HashSet<_>>().len(), 100, "no core replays some");
+}
+
+#[test]
+fn a_corpus_grows_with_its_runs_and_evicts_no_precedent() {
+    let entry = |feature: u64, found_after: u64| {
+        let entry = serde_json::json!({
+            "plan": feature, "features": [feature], "found_after": found_after, "events": 1,
+            "build": BuildId::of(&[]), "trace_hash": "00", "fingerprint": "", "change": "not_compared",
+            "confirmed": true,
+        });
+        serde_json::from_str::<Entry>(&entry.to_string()).unwrap()
+    };
+    let kept = |runs| {
+        let mut corpus = Corpus::new(&BuildId::of(&[]));
+        assert_eq!(corpus.merge_later([entry(0xff << 56, 0), entry(0xff << 56, 0)]).len(), 1);
+        corpus.merge((0..20_000).map(|feature| entry(feature, runs)));
+        assert_eq!(corpus.best().iter().filter(|entry| entry.is_precedent()).count(), 1);
+        corpus.best_found().len()
+    };
+    assert_eq!([kept(100), kept(250_000)], [PLANS_MIN, 12_000]);
 }

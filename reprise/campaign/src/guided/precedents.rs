@@ -13,7 +13,10 @@ use std::sync::Arc;
 const KIND: u64 = 0xff;
 /// Each precedent gets this share of the search's events, until together they have the most.
 const EACH_PERCENT: u64 = 2;
+/// That grows with the corpus's runs, since a young search finds more by itself.
+const TOGETHER_PERCENT_MIN: u64 = 4;
 const TOGETHER_PERCENT_MAX: u64 = 25;
+const RUNS_PER_PERCENT: u64 = 1_000;
 /// What a run costs besides its events. It is all that one which kills its process is charged.
 const OVERHEAD_EVENTS: u64 = 1_000;
 /// A farm's worker may send any number, so those with the highest IDs are then left out.
@@ -84,8 +87,13 @@ impl Precedents {
 
     /// The one whose turn it is, unless they have had their share, and whether it has run before.
     /// `start` breaks ties, so that short hunts and a farm's cores do not all begin with the same few.
-    pub fn next(&mut self, start: impl FnOnce() -> EntryId) -> Option<(Arc<Entry>, bool)> {
-        let percent = (self.all.len() as u64 * EACH_PERCENT).min(TOGETHER_PERCENT_MAX);
+    pub fn next(
+        &mut self,
+        runs: u64,
+        start: impl FnOnce() -> EntryId,
+    ) -> Option<(Arc<Entry>, bool)> {
+        let most = (runs / RUNS_PER_PERCENT).clamp(TOGETHER_PERCENT_MIN, TOGETHER_PERCENT_MAX);
+        let percent = (self.all.len() as u64 * EACH_PERCENT).min(most);
         (self.own_events * 100 < self.search_events * percent).then_some(())?;
         let start = start();
         let (&id, (entry, events)) =
@@ -109,7 +117,7 @@ impl Precedents {
 
 #[test]
 fn precedents_get_a_bounded_share_of_the_events_in_equal_parts() {
-    let spent = |count: u64| {
+    let spent = |count: u64, runs: u64| {
         let mut precedents = Precedents::default();
         for luck in 0..count {
             let plan = format!(
@@ -120,12 +128,12 @@ fn precedents_get_a_bounded_share_of_the_events_in_equal_parts() {
             precedents.add(Entry::precedent(Plan::from_json(&plan).unwrap()));
         }
         for _ in 0..50_000 {
-            let id = precedents.next(|| 0).map(|(entry, _)| entry.id());
+            let id = precedents.next(runs, || 0).map(|(entry, _)| entry.id());
             precedents.charge(id, id.map_or(10_000, |id| 1_000 + id % 50_000));
         }
         let each = || precedents.all.values().map(|(_, events)| events);
         assert!(each().min().unwrap() * 11 >= each().max().unwrap() * 10);
         (precedents.own_events * 200 / precedents.search_events).div_ceil(2)
     };
-    assert_eq!([spent(1), spent(5), spent(100)], [2, 10, 25]);
+    assert_eq!([spent(1, 0), spent(5, 0), spent(5, 99_000), spent(100, 99_000)], [2, 4, 10, 25]);
 }

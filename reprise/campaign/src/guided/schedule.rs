@@ -89,7 +89,7 @@ impl Schedule {
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
         self.runs += 1;
-        if let Some((entry, has_run)) = corpus.precedents.next(|| rng.u64(..)) {
+        if let Some((entry, has_run)) = corpus.precedents.next(corpus.runs, || rng.u64(..)) {
             return Source::Precedent(entry, has_run);
         }
         if rng.usize(..100) < self.diverged_percent(corpus)

@@ -234,3 +234,29 @@ fn a_hunt_starts_from_the_plan_that_a_story_has_left() {
     std::fs::write(stories.join("story.json"), plan.to_string()).unwrap();
     assert_eq!(workdir.json(1, hunt)["findings"][0]["symptom"], "stale");
 }
+
+#[test]
+fn a_hunt_varies_the_plans_in_a_folder_of_precedents_and_says_what_made_each_run() {
+    let workdir = Workdir::new();
+    workdir.plant("rare", &["7777..7778/1/fresh_reads/stale/Old."]);
+    let hunt = "hunt --build ./rare --profile lots.toml --guided --seeds 0..4 -j1 --no-shrink";
+    let error = workdir.run(&format!("{hunt} --precedents old")).errors();
+    assert!(error.contains("--precedents: old is not a folder"), "{error}");
+
+    let mut plan = workdir.json(0, "plan 1 --build ./rare --profile lots.toml");
+    (plan["settings"]["lot"], plan["calm_at"]) = (1_007_777.into(), "2s".into());
+    plan["faults"] = Value::Array(Vec::new());
+    std::fs::create_dir(workdir.path("old")).unwrap();
+    workdir.write("old/bug.json", &plan.to_string());
+    workdir.write("old/no-plan.json", "{}");
+    let answer = workdir.json(1, &format!("{hunt} --precedents old"));
+    let made_by = answer["specialists"].as_object().unwrap();
+    let sum = |of: &str| made_by.values().map(|own| number(&own[of])).sum::<u64>();
+    assert_eq!(
+        [sum("runs"), sum("failed")],
+        ["guided_runs", "guided_failed"].map(|of| number(&answer[of]))
+    );
+    assert_eq!(made_by["precedent_replays"]["runs"], 1);
+    assert!(number(&made_by["precedents"]["failed"]) > 0, "{made_by:?}");
+    assert!(number(&made_by["random"]["new_plans"]) > 0, "{made_by:?}");
+}

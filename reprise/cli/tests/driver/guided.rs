@@ -215,3 +215,20 @@ fn a_variant_with_a_longer_calm_is_given_that() {
     assert!(workdir.json(0, &format!("plan 0 {build}"))["variant"].is_null());
     workdir.json(0, &format!("hunt --guided {build} --seeds 0..1 --first --no-shrink -j1"));
 }
+
+#[test]
+fn a_hunt_lists_withheld_damage_and_what_would_fail_with_it_and_still_passes() {
+    let workdir = Workdir::new();
+    workdir.write("wipes.toml", "only_faults = ['wipe']");
+    let answer = workdir.json(0, "hunt --build CLEAN --profile wipes.toml --runs 1200 --jobs 1");
+    let gaps = &answer["gaps"];
+    assert_eq!(gaps["withheld"][0]["reason"], "wipe", "{gaps}");
+    assert!(number(&gaps["withheld"][0]["runs"]) > 100, "{gaps}");
+    assert!((1..=24).contains(&number(&gaps["runs_beyond_budget"])), "{gaps}");
+
+    let beyond = &gaps["beyond_claim"][0];
+    let replay = workdir.json(1, &format!("replay {} --build CLEAN", text(&beyond["plan"])));
+    assert!(text(&beyond["reason"]).ends_with(text(&replay["violation"]["symptom"])), "{replay}");
+    let report = workdir.run("report --full").text(0);
+    assert!(report.contains(text(&beyond["reason"])), "{report}");
+}

@@ -125,6 +125,16 @@ fn the_fault_budget_withholds_damage_that_the_system_does_not_claim_to_survive()
     assert_eq!(story.outcome.faults[0].nodes, [NodeId(0), NodeId(1)]);
     assert_eq!(story.outcome.faults[1].struck, None);
     assert_eq!(story.said(2, "booted").len(), 1);
+    let withheld = story.outcome.stats.keys().filter_map(|name| name.strip_prefix("withheld: "));
+    assert_eq!(Vec::from_iter(withheld), ["corruption after wipe", "wipe after wipe"]);
+}
+
+#[test]
+fn a_plan_that_goes_beyond_the_fault_budget_has_nothing_withheld() {
+    let wipes = plan(json!([{ "at": "1s", "target": "all", "do": "wipe" }]));
+    let story = tell::<Ticker>(&reprise_plan::Plan { beyond_budget: true, ..wipes });
+    assert_eq!(story.outcome.faults[0].nodes.len(), 3);
+    assert!(story.outcome.stats.keys().all(|name| !name.starts_with("withheld")));
 }
 
 /// Writes, starts a sync, writes more, and emits when the sync ends.

@@ -12,6 +12,7 @@ mod lab;
 mod machines;
 mod network;
 mod operators;
+mod precedents;
 mod processes;
 mod quiet;
 mod random_calls;

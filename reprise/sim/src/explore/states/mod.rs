@@ -212,3 +212,47 @@ fn features(facts: &Facts, nodes: usize) -> impl Iterator<Item = u64> {
     });
     singles.chain(pairs)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// What a run shows whose three nodes have these terms at 10 s, at 20 s and at 30 s.
+    fn hits(terms: [[u64; 3]; 3]) -> Vec<Hit> {
+        let plan = r#"{"luck": "0", "calm_at": "30s", "calm_for": "1s", "workload": {"clients": 1,
+            "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0},
+            "faults": [{"at": "10s", "lasts": "10s", "target": "all", "do": "crash"}]}"#;
+        let status = |term: u64| Rc::<[Line]>::from(parse(&format!("term: {term}")));
+        let mut fields = Fields::default();
+        fields.note_boot(&status(0), &[]);
+        fields.note_boot(&status(5), &status(5));
+        (0..30).for_each(|_| fields.note_end(&[status(5), status(5)]));
+        let mut trail = Trail::new(&Plan::from_json(plan).unwrap(), 3, Span::secs(1));
+        for (seconds, terms) in [10, 20, 30].into_iter().zip(terms) {
+            let now = Moment::plain(Span::secs(seconds) - LEAD, NodeId(0));
+            trail.sample(&now, Some(0), &|node| Some(format!("term: {}", terms[node.index()])));
+        }
+        trail.finish(&mut fields)
+    }
+
+    fn features_of(terms: [[u64; 3]; 3]) -> BTreeSet<u64> {
+        hits(terms).iter().map(|hit| hit.feature).collect()
+    }
+
+    #[test]
+    fn a_state_names_no_node_and_no_number_but_tells_who_is_ahead_and_what_is_forgotten() {
+        let ahead = features_of([[2, 2, 2], [3, 2, 2], [3, 3, 3]]);
+        assert_eq!(ahead, features_of([[7, 7, 7], [7, 7, 90], [95, 95, 95]]));
+        assert!(!ahead.is_empty() && ahead.is_superset(&features_of([[2, 2, 2]; 3])));
+        assert_ne!(ahead, features_of([[2, 2, 2], [3, 3, 2], [3, 3, 3]]));
+        assert!(features_of([[2, 2, 2], [3, 2, 2], [2, 2, 2]]).len() > ahead.len());
+    }
+
+    #[test]
+    fn a_state_names_the_only_nodes_that_know_something_and_when_they_did_not() {
+        let last = hits([[2, 2, 2], [2, 2, 2], [3, 2, 3]]).pop().unwrap();
+        let Detail::State(standing) = last.detail else { panic!("it is a fact") };
+        assert_eq!(standing.witnesses, [(0b101, Span::secs(20) - LEAD)]);
+        assert_eq!(standing.classes, [0b010]);
+    }
+}

@@ -1,0 +1,105 @@
+//! Variations of the plans of earlier bugs.
+
+use crate::lab::{Lab, Toy};
+use reprise::{Attempt, Inspector, Observation, Profile, Search};
+use reprise_host::{Event, Host, Node, NodeId};
+use reprise_plan::{Action, Plan, SearchStep, Seed, Span, Violation};
+use serde_json::json;
+
+const PROFILE: &str = "only_faults = ['crash', 'wipe', 'rollback', 'partition', 'lull']
+    aim.episode_gap = ['1ms', '1s']
+    faults.partition.lasts = ['10ms', '2s']";
+/// No random plan restarts one node so often.
+const BOOTS: u64 = 50;
+
+/// Counts its boots in the length of a file. It breaks if it gets back a disk with the last of those, after
+/// it has lost that disk.
+struct Forgetful;
+
+impl Toy for Forgetful {
+    fn boot(_: NodeId, host: &mut dyn Host) -> Option<Forgetful> {
+        let disk = host.disk();
+        let file = disk.open("boots").or_else(|_| disk.create("boots")).ok()?;
+        let boots = file.size().ok()?;
+        file.write(boots, b"x").and_then(|()| file.sync()).and_then(|()| disk.sync()).ok()?;
+        host.emit(&boots);
+        Some(Forgetful)
+    }
+
+    fn observe(world: &dyn Inspector, seen: Observation<'_>) -> Result<(), Violation> {
+        let Observation::Emitted { node, event } = seen else { return Ok(()) };
+        let was_wiped = |damage: &reprise::Damage| {
+            damage.node == node && damage.kind == reprise::DamageKind::Wipe
+        };
+        match event.downcast_ref::<u64>() >= Some(&BOOTS) && world.damage().iter().any(was_wiped) {
+            true => Err(Violation::new("unbroken", "a lost disk is back", "")),
+            false => Ok(()),
+        }
+    }
+}
+
+impl Node for Forgetful {
+    fn handle(&mut self, _: &mut dyn Host, _: Event<'_>) {}
+}
+
+/// It goes as far as losing the disk. Its partition is longer, and its load sharper, than the profile's.
+fn precedent() -> Box<Plan> {
+    let fault = |millis: u64, lasts: &str, action| json!({"at": format!("{millis}ms"), "lasts": lasts, "target": {"nodes": [0]}, "do": action});
+    let mut faults = Vec::from_iter((1..=BOOTS).map(|nth| fault(nth * 80, "10ms", json!("crash"))));
+    faults.extend([
+        fault(5_000, "10ms", json!("wipe")),
+        fault(1_000, "7s", json!({"partition": {}})),
+    ]);
+    let workload = json!({
+        "clients": 4, "mix": {"set": 1}, "keys": 8, "key_skew": 1, "value_bytes_min": 8,
+        "value_bytes_max": 16, "rate": 1_000, "only_during": [{"from": "2s", "until": "2100ms"}],
+    });
+    let plan = json!({"luck": "0", "calm_at": "9s", "calm_for": "1s", "workload": workload, "faults": faults});
+    serde_json::from_value(plan).unwrap()
+}
+
+fn search() -> Search {
+    let profile = Profile::parse::<Lab<Forgetful>>(PROFILE).unwrap();
+    Search::new::<Lab<Forgetful>>(profile, Seed(0), &Default::default())
+}
+
+fn fails(search: &mut Search, step: SearchStep) -> bool {
+    let mut prepared = search.prepare(step).unwrap();
+    loop {
+        match search.run::<Lab<Forgetful>>(prepared, &mut ()).unwrap() {
+            Attempt::Again(again) => prepared = *again,
+            Attempt::Finished(run) => return run.violation.is_some(),
+        }
+    }
+}
+
+#[test]
+fn a_step_from_a_precedent_finds_a_sibling_that_the_search_alone_does_not() {
+    let (mut alone, mut with_precedent) = (search(), search());
+    assert!(!(0..600).any(|_| fails(&mut alone, SearchStep::Propose)));
+    assert!(!fails(&mut with_precedent, SearchStep::Adopt(precedent())));
+    assert!((0..600).any(|_| fails(&mut with_precedent, SearchStep::Vary(precedent()))));
+}
+
+#[test]
+fn a_precedent_keeps_its_long_faults_and_its_lulls_within_the_profile() {
+    let plan = search().prepare(SearchStep::Adopt(precedent())).unwrap().plan().clone();
+    let total = |is_wanted: fn(&Action) -> bool| {
+        let faults = plan.faults.iter().filter(|fault| is_wanted(&fault.action));
+        faults.fold(0, |sum, fault| sum + fault.lasts.as_micros()) / 1_000
+    };
+    assert!((7_000..7_020).contains(&total(|action| matches!(action, Action::Partition { .. }))));
+    assert_eq!(total(|action| matches!(action, Action::Lull { .. })), 8_900);
+    let [burst] = plan.workload.bursts[..] else { panic!("{plan:?}") };
+    assert!(burst.at == Span::secs(2) && (90..=100).contains(&burst.operations()));
+}
+
+#[test]
+fn every_variation_is_a_plan_that_the_profile_allows() {
+    let mut search = search();
+    for _ in 0..300 {
+        let plan = search.prepare(SearchStep::Vary(precedent())).unwrap().plan().clone();
+        let step = SearchStep::Replay(Box::new(plan.clone()), Default::default());
+        assert_eq!(*search.prepare(step).unwrap().plan(), plan);
+    }
+}
