@@ -124,6 +124,11 @@ CREATE TABLE workers (
     trouble TEXT NOT NULL
 );
 
+-- A row for each transaction of the last hour that acknowledged failures, or replaced a worker's marks.
+CREATE TABLE marks (
+    id BIGINT PRIMARY KEY
+);
+
 -- Only open leases have a row, and no number is used twice.
 CREATE TABLE leases (
     id       BIGINT PRIMARY KEY,
@@ -391,11 +396,13 @@ CREATE TABLE line_coverage (
     lines    BYTEA NOT NULL
 );
 
+-- `checked` counts seeds, `runs` counts short runs, and `failed` counts both.
 CREATE TABLE throughput (
     start   BIGINT PRIMARY KEY,
     checked BIGINT NOT NULL,
     failed  BIGINT NOT NULL,
-    cpu     BIGINT NOT NULL
+    cpu     BIGINT NOT NULL,
+    runs    BIGINT NOT NULL
 );
 
 -- `contents` is a corpus of layout 9, until it is next saved as parts.

@@ -2,7 +2,7 @@
 
 use crate::api::{Canary, FarmId};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// Coordinators write each second, so a gap this long was an outage.
 const OUTAGE: i64 = 4_000;
@@ -37,10 +37,9 @@ pub struct Farm {
     pub canary: Option<Canary>,
     pub seeds_checked: u64,
     pub seeds_failed: u64,
+    #[serde(default)]
+    pub short_runs: u64,
     pub leases_expired: u64,
-    /// The lists of hosts, from coordinators' URLs, that lead to one server.
-    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
-    pub proxies: BTreeSet<String>,
 }
 
 /// What one transaction adds to the [`Farm`], without waiting for its lock.
@@ -56,6 +55,8 @@ pub struct LedgerEntry {
     pub proven: Option<FarmId>,
     pub seeds_checked: u64,
     pub seeds_failed: u64,
+    #[serde(default)]
+    pub short_runs: u64,
     pub cpu: i64,
     pub leases_expired: u64,
 }
@@ -104,6 +105,7 @@ impl Farm {
             self.proven = entry.proven.or(self.proven);
             self.seeds_checked += entry.seeds_checked;
             self.seeds_failed += entry.seeds_failed;
+            self.short_runs += entry.short_runs;
             self.leases_expired += entry.leases_expired;
         }
         for Shares { floor, used } in &mut self.shares {
