@@ -149,10 +149,10 @@ impl<'a> Stepper<'a> {
 
     fn any_step(&mut self) -> Step {
         let mut ticket = self.mutator.rng.below(STEPS.iter().map(|(weight, _)| weight).sum());
-        let is_passed = |(weight, _): &&(u64, Step)| {
-            ticket.checked_sub(*weight).inspect(|&rest| ticket = rest).is_some()
+        let is_drawn = |(weight, _): &&(u64, Step)| {
+            ticket.checked_sub(*weight).inspect(|&rest| ticket = rest).is_none()
         };
-        STEPS.iter().skip_while(is_passed).next().expect("the ticket is below the sum").1
+        STEPS.iter().find(is_drawn).expect("the ticket is below the sum").1
     }
 
     /// Lets the system react, and then perhaps writes.
