@@ -28,7 +28,7 @@ pub trait Scheduling {
     /// The `access_stall` fault that is in force. Of several, it is the one that began last.
     fn access_stall(&mut self) -> Option<AccessStall>;
 
-    /// The sites that such a fault names.
+    /// The sites that such a fault, or a `site_stall`, names.
     fn named_sites(&self, fault: usize) -> &[String];
 
     /// Strikes at a site, and says how long the running thread must stop for. `luck` decides that.
@@ -44,6 +44,19 @@ pub trait Scheduling {
     /// is *contested* if, while a thread was stopped there, another used the same word, and one of the
     /// two accesses was a store. So no lock kept them apart.
     fn found_shared_site(&mut self, site: &str, is_contested: bool);
+
+    /// The `site_stall` faults that wait for one of this machine's threads, oldest first.
+    fn awaited_sites(&self) -> &[usize];
+
+    /// 64 random bits that stay the same for as long as one of those waits.
+    fn luck_of_site(&self, fault: usize) -> u64;
+
+    /// Strikes with one of those, and says how long the running thread must stop for.
+    fn reach_awaited_site(&mut self, fault: usize, thread: &dyn Fn() -> String) -> Span;
+
+    /// Tells the guided search of a site that a thread has reached. `name` gives nothing for a site
+    /// that is not worth a stall.
+    fn visited_site(&mut self, visit: Visit, name: &dyn Fn() -> Option<String>);
 
     /// Tells the guided search what an event has cost, in steps of a few real nanoseconds each.
     fn computed(&mut self, steps: u64);
@@ -92,6 +105,85 @@ pub fn split_site(site: &str) -> Option<(&str, u64)> {
     Some((name, u64::from_str_radix(offset, 16).ok()?))
 }
 
+/// The system calls before which a `site_stall` can stop a thread.
+pub const IO_CALLS: [&str; 24] = [
+    "connect",
+    "fdatasync",
+    "fsync",
+    "ftruncate",
+    "link",
+    "linkat",
+    "msync",
+    "openat",
+    "pread64",
+    "pwrite64",
+    "pwritev",
+    "read",
+    "readv",
+    "recvfrom",
+    "recvmsg",
+    "rename",
+    "renameat",
+    "renameat2",
+    "sendmsg",
+    "sendto",
+    "unlink",
+    "unlinkat",
+    "write",
+    "writev",
+];
+
+/// Where a `site_stall` stops a thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StallSite<'a> {
+    /// `FUNCTION+0xOFFSET`: the instruction that has this byte of a function or a file.
+    Instruction(&'a str, u64),
+    /// `FUNCTION+*`: one of a function's accesses to memory, which luck picks.
+    Function(&'a str),
+    /// `CALL`: one of the [`IO_CALLS`], from anywhere. `CALL#STACK` adds a hash of the calling functions.
+    Call(&'a str, Option<u32>),
+    /// `*`: any of those calls.
+    AnyCall,
+}
+
+impl<'a> StallSite<'a> {
+    /// Reads a site as a plan spells it.
+    pub fn parse(site: &'a str) -> Option<StallSite<'a>> {
+        if let Some((name, offset)) = split_site(site) {
+            return (!name.is_empty()).then_some(StallSite::Instruction(name, offset));
+        }
+        if let Some(name) = site.strip_suffix("+*") {
+            return (!name.is_empty()).then_some(StallSite::Function(name));
+        }
+        let (call, stack) = match site.split_once('#') {
+            Some((call, stack)) => (call, Some(u32::from_str_radix(stack, 16).ok()?)),
+            None if site == "*" => return Some(StallSite::AnyCall),
+            None => (site, None),
+        };
+        IO_CALLS.contains(&call).then_some(StallSite::Call(call, stack))
+    }
+
+    /// The nearest site that means the same after an edit, unless this one does.
+    pub fn in_any_build(self) -> Option<String> {
+        match self {
+            StallSite::Instruction(name, _) => Some(alloc::format!("{name}+*")),
+            StallSite::Call(call, Some(_)) => Some(call.into()),
+            _ => None,
+        }
+    }
+}
+
+/// A thread's visit to a [`StallSite`].
+#[derive(Clone, Copy, Debug)]
+pub struct Visit {
+    /// The same for each visit to that site, on any node that runs the same files.
+    pub key: u64,
+    /// Whether the node keeps coming back to it.
+    pub is_steady: bool,
+    /// Whether it is an atomic instruction, such as one that takes a lock.
+    pub is_atomic: bool,
+}
+
 /// What is being collected from an event, so that a node can skip work whose result is not needed.
 /// It must not change the node's behaviour.
 #[derive(Clone, Copy, Debug, Default)]
@@ -104,4 +196,6 @@ pub struct Interest {
     pub system_calls: bool,
     /// A guided search collects features from the run.
     pub features: bool,
+    /// It also wants the sites that threads [visit](Scheduling::visited_site).
+    pub sites: bool,
 }

@@ -94,7 +94,7 @@ pub enum Fate {
     Torn,
 }
 
-/// A moment inside the system's code, given by a probe, a role or a message.
+/// A moment inside the system's code, given by a probe, a role, a message or a [`Happening`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trigger {
@@ -112,12 +112,26 @@ pub struct Trigger {
     /// Likewise, but the receiver is the `prober`, and a fault on links catches the message itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incoming: Option<String>,
+    /// The fault fires just after this has happened on a node, and that node is its `prober`. Faults
+    /// wait their turn as they do for a role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<Happening>,
     /// Fire only once the node that hit the probe has made this many more host or disk calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub after_calls: u32,
     /// Then wait this much longer.
     #[serde(default, skip_serializing_if = "is_default")]
     pub delay: Span,
+}
+
+/// Something that a fault can wait for in any system, since it needs no name from the system's code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    /// The node sends bytes to a client over TCP.
+    Answer,
+    /// A `site_stall` stops one of the node's threads.
+    SiteStall,
 }
 
 impl Trigger {
@@ -270,6 +284,10 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         sites: Vec<String>,
     },
+    /// On each target, the next thread to reach this site stops there for as long as the fault lasts,
+    /// while the others run on. The fault waits for that across restarts. A site is an instruction, as
+    /// `FUNCTION+0xOFFSET`, or an I/O call. [`StallSite`](crate::StallSite) has all the forms.
+    SiteStall(String),
     /// The target is short of processor time, so that its events queue up.
     CpuSlow {
         /// How long each event takes, and each 16 KiB that it delivers.

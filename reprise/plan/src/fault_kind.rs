@@ -66,6 +66,7 @@ fault_kinds! {
     Preempt = "preempt",
     ThreadStall = "thread_stall",
     AccessStall = "access_stall",
+    SiteStall = "site_stall",
     CpuSlow = "cpu_slow",
     FewDescriptors = "few_descriptors",
     Partition = "partition",

@@ -31,7 +31,9 @@ pub use choices::{Bias, Choices, Turn};
 pub use departure::Departure;
 pub use expected::Expected;
 pub use failure::{Failure, FailureKind, HandlerInfo};
-pub use fault::{Action, Chance, CrashPoint, Fate, Fault, Pick, Target, Throttle, Trigger};
+pub use fault::{
+    Action, Chance, CrashPoint, Fate, Fault, Happening, Pick, Target, Throttle, Trigger,
+};
 pub use fault_kind::{FaultKind, UnknownFaultKind};
 pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
@@ -40,7 +42,7 @@ pub use probability::{FailureProbability, FailureProbabilityAt};
 pub use reporting::{IgnoredSymptom, Reporting};
 #[doc(hidden)]
 pub use reprise_host::unportable_instructions;
-pub use reprise_host::{NodeId, Span};
+pub use reprise_host::{NodeId, Span, StallSite};
 pub use salt::{fix_salt, salted};
 pub use seed::{ParseSeedError, Seed};
 pub use trace::{

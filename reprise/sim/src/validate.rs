@@ -3,7 +3,7 @@
 use reprise_plan::script::Script;
 use reprise_plan::{
     Action, Catalog, Chance, Fault, Pick, Plan, PlanError, Reporting, Setting, Shape, SiteInfo,
-    Span, Target, Workload,
+    Span, Target, Trigger, Workload,
 };
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -233,13 +233,16 @@ impl FaultCheck<'_> {
         span("lasts", self.fault.lasts)?;
         if let Some(trigger) = &self.fault.on {
             let kinds = &self.catalog.message_kinds;
-            match (&*trigger.probe, &trigger.role, &trigger.sent, &trigger.incoming) {
-                (probe, None, None, None) => site("on.probe", probe, &self.catalog.probes)?,
-                ("", Some(role), None, None) => named("on.role", role, &self.catalog.roles)?,
-                ("", None, Some(kind), None) => named("on.sent", kind, kinds)?,
-                ("", None, None, Some(kind)) => named("on.incoming", kind, kinds)?,
+            let Trigger { probe, role, sent, incoming, after, .. } = trigger;
+            match (&**probe, role, sent, incoming, after) {
+                (probe, None, None, None, None) => site("on.probe", probe, &self.catalog.probes)?,
+                ("", Some(role), None, None, None) => named("on.role", role, &self.catalog.roles)?,
+                ("", None, Some(kind), None, None) => named("on.sent", kind, kinds)?,
+                ("", None, None, Some(kind), None) => named("on.incoming", kind, kinds)?,
+                ("", None, None, None, Some(_)) => {}
                 _ => {
-                    let problem = "give only one of `probe`, `role`, `sent` and `incoming`";
+                    let problem =
+                        "give only one of `probe`, `role`, `sent`, `incoming` and `after`";
                     return Err(PlanError::new("on", problem));
                 }
             }
@@ -309,6 +312,14 @@ impl FaultCheck<'_> {
                     ));
                 }
                 within("per_second", *per_second, 0, 1_000_000).and(span("by", *by))
+            }
+            Action::SiteStall(site) => {
+                reprise_host::StallSite::parse(site).map(drop).ok_or_else(|| {
+                    PlanError::new(
+                        "site",
+                        format!("`{site}` is not like `main+0x1c`, `fsync` or `*`"),
+                    )
+                })
             }
             Action::ThreadStall { per_million, by } => {
                 chance("per_million", *per_million).and(span("by", *by))

@@ -42,7 +42,7 @@ impl FaultFamily {
                 &[Family::DiskError, Family::Restart]
             }
             Pause | Suspend | Freeze | Preempt | ThreadStall | DiskStall | DiskSlow | JobStall
-            | AccessStall | CpuSlow | ThrottleDisk | ReadSlow => &[Family::Stall],
+            | AccessStall | SiteStall | CpuSlow | ThrottleDisk | ReadSlow => &[Family::Stall],
             Partition | Loss | Duplicate | Echo | Lull | Reorder | Corrupt | Clog | Swizzle
             | BreakConnections | Throttle | ThrottleClients => &[Family::Network],
             BitRot | MisdirectedWrite => &[Family::Storage],

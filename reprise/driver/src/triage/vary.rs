@@ -5,9 +5,13 @@
 //! restores some load.
 
 use crate::triage::timeline;
-use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target, salted};
+use reprise_plan::{
+    Action, Burst, Catalog, Fault, Happening, NodeId, Plan, Seed, Span, StallSite, Target, salted,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+/// Each of these strikes at an instruction that luck picks, so one alone would seldom hit the right one.
+const STALLS_PER_FORGOTTEN_SITE: u32 = 12;
 /// The rate of added bursts, if the plan has none to copy, as a multiple of its background.
 const BURST_FACTOR: u32 = 100;
 /// Variations are derived from variations, so the background load needs a ceiling.
@@ -96,10 +100,25 @@ pub fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     varied
 }
 
-/// Lets access stalls find their own sites, throughout the run. An edit moves the instructions that
-/// they name, and a plan that then stalls nothing would pass for a fix.
+/// Lets access stalls find their own sites, throughout the run, and site stalls strike anywhere in their
+/// functions. An edit moves the instructions that they name, and a plan that then stalls nothing would
+/// pass for a fix.
 pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
+    // A fault that waits for a stall would follow only the first of several.
+    let is_awaited =
+        |fault: &Fault| fault.on.iter().any(|on| on.after == Some(Happening::SiteStall));
+    let stalls = if plan.faults.iter().any(is_awaited) { 1 } else { STALLS_PER_FORGOTTEN_SITE };
+    let mut added = Vec::new();
     for fault in &mut plan.faults {
+        if let Action::SiteStall(site) = &mut fault.action
+            && let Some(vague) = StallSite::parse(site).and_then(StallSite::in_any_build)
+        {
+            *site = vague;
+            added.extend(
+                (1..stalls)
+                    .map(|copy| Fault { salt: fault.salt.wrapping_add(copy), ..fault.clone() }),
+            );
+        }
         if let Action::AccessStall { sites, .. } = &mut fault.action
             && !std::mem::take(sites).is_empty()
         {
@@ -107,6 +126,7 @@ pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
                 (plan.starts_at, None, plan.calm_at - plan.starts_at);
         }
     }
+    plan.faults.extend(added);
     plan
 }
 

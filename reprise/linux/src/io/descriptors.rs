@@ -32,6 +32,16 @@ impl Kernel {
         if self.io.objects[id].flags & libc::O_PATH == 0 { Ok(id) } else { Err(EBADF) }
     }
 
+    /// The path of the file that a descriptor names, or else roughly what it is.
+    pub fn describe_descriptor(&self, descriptor: i32) -> &str {
+        match self.object_of(descriptor).map(|id| &self.io.objects[id].kind) {
+            Ok(Kind::File(file)) => &file.path,
+            Ok(Kind::Tcp(_) | Kind::Udp(_)) => "network",
+            Ok(Kind::Output(_)) => "output",
+            _ => "",
+        }
+    }
+
     /// Makes the current call keep an object on which it waits, if one of its arguments names that.
     pub fn hold(&mut self, object: ObjectId, arguments: [u64; 6]) {
         let mut descriptors = arguments.into_iter().map(|it| it as i32);

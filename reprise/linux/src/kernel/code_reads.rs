@@ -19,10 +19,16 @@ pub(super) fn accesses_to_watch(patches: Patches) -> u64 {
 }
 
 impl Running<'_> {
-    /// As [`Running::run_guest`], and notes the patches that it reads if this run is for that.
+    /// As [`Running::run_guest`], and notes the patches that it reads or the sites that it visits, if this run
+    /// is for that.
     #[inline(always)]
     pub(super) fn run_noting_reads(&mut self) -> Exit {
-        if self.accesses_to_watch == 0 { self.run_guest() } else { self.watch_reads() }
+        if self.reads_log() { self.watch_reads() } else { self.run_guest() }
+    }
+
+    #[inline(always)]
+    fn reads_log(&self) -> bool {
+        self.accesses_to_watch > 0 || self.is_taking_census()
     }
 
     #[cold]
@@ -37,7 +43,7 @@ impl Running<'_> {
                 continue; // It has met an alarm that a fault has left set.
             }
             self.note_logged_reads(LOG_ENTRIES);
-            if self.accesses_to_watch == 0 {
+            if !self.reads_log() {
                 self.leave_copy(Exit::Unlinked);
                 return self.run_guest();
             }
@@ -48,6 +54,7 @@ impl Running<'_> {
     /// Looks through what has been logged since there was room for so many accesses.
     pub(super) fn note_logged_reads(&mut self, room: u64) {
         const CACHED_PAGES: usize = 64;
+        self.count_logged_sites(room);
         if self.accesses_to_watch == 0 {
             return;
         }
@@ -64,6 +71,12 @@ impl Running<'_> {
             } else if let Some(module) = self.memory().module_at(access.address) {
                 let start = access.address - module.base;
                 module.executable.note_read(start..start + u64::from(access.width));
+                if self
+                    .memory()
+                    .has_breakpoint_in(access.address..access.address + u64::from(access.width))
+                {
+                    module.executable.note_read_breakpoint();
+                }
             }
         }
     }

@@ -47,6 +47,9 @@ impl Running<'_> {
             }
             (None, Some(call)) => {
                 if self.thread().call.is_none() {
+                    if self.stall_before_call(call) {
+                        return false;
+                    }
                     self.observe_call(call);
                 }
                 if self.watching.is_some() {

@@ -8,6 +8,7 @@ mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
+mod census;
 mod code_reads;
 mod cpuid;
 mod deadlock;
@@ -33,6 +34,7 @@ mod shared_sites;
 mod short_sleeps;
 mod signal_frames;
 mod signals;
+mod site_stalls;
 mod split_updates;
 mod stacks;
 mod stopping;
@@ -93,6 +95,8 @@ pub(crate) struct Kernel {
     scheduler: scheduler::Scheduler,
     /// Present while an `access_stall` fault is in force, or a thread that it stopped has yet to run.
     watching: Option<Box<access_stalls::Watching>>,
+    site_stalls: site_stalls::SiteStalls,
+    census: census::Census,
     /// Children that have ended, and that their parents have yet to wait for.
     zombies: Vec<processes::Zombie>,
     /// Each process that was started from outside, beside the main one.
@@ -165,6 +169,8 @@ pub(crate) struct Thread {
     wakes_at: u64,
     /// The system call that it is in the middle of.
     pub call: Option<Unfinished>,
+    /// Whether a `site_stall` has stopped it just as it began one.
+    is_before_call: bool,
     /// The descriptor on which that call has waited, and its object. The call keeps that open, and
     /// goes on using it, even if another thread closes the descriptor.
     pub held: Option<(i32, ObjectId)>,
@@ -320,6 +326,8 @@ impl Kernel {
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),
             watching: None,
+            site_stalls: Default::default(),
+            census: Default::default(),
             zombies: Vec::new(),
             spawned: BTreeMap::new(),
             // Five digits always, so that a program's output keeps its length from run to run.

@@ -80,6 +80,7 @@ impl Running<'_> {
         if !interest.trace && !interest.features {
             return;
         }
+        self.count_call(call);
         // Each of these is a step of some protocol: of recovery, say, or of a checkpoint.
         let is_rare_call = matches!(
             call,

@@ -96,6 +96,7 @@ impl Kernel {
             wait: Some(Wait::Descheduled),
             wakes_at: NEVER,
             call: None,
+            is_before_call: false,
             held: None,
             work: None,
             robust_list: 0,

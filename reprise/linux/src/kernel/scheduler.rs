@@ -136,6 +136,7 @@ impl Running<'_> {
             self.scheduler.until_fault = self.machine().points_until_preemption();
             (self.scheduler.slice, self.scheduler.traced) = (TIME_SLICE, None);
             self.look_for_access_stall();
+            self.look_for_site_stalls();
         }
         let mut next = self.choose();
         while let Some(thread) = next.filter(|_| !self.is_halted) {
@@ -182,7 +183,8 @@ impl Running<'_> {
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
         self.note_activity();
-        let mut in_call = self.thread().call.is_some();
+        let mut in_call =
+            self.thread().call.is_some() || std::mem::take(&mut self.thread().is_before_call);
         self.arena.processor.allow_turns(TURNS_PER_SLICE);
         loop {
             if in_call {
@@ -218,6 +220,9 @@ impl Running<'_> {
             }
             if crate::sys::debugger::is_waiting() {
                 self.stop_in_debugger();
+            }
+            if self.site_stalls.awaits_an_instruction() {
+                self.set_traps();
             }
             let now = self.clock.monotonic;
             let mut exit = if self.thread().computation.is_spin_suspect {

@@ -125,6 +125,9 @@ impl Kernel {
         let Module { base, executable } = self.memory().module_at(rip)?;
         let (base, landing) = (*base, executable.land_in_patch(*base, rip - base)?);
         if let Landing::GoOn(address) | Landing::GoOnWaiting(address) = landing {
+            if base + address == rip {
+                self.memory().note_change_of_code();
+            }
             self.thread().registers.rip = base + address;
         }
         Some(landing)
@@ -213,6 +216,9 @@ impl Running<'_> {
     /// Handles an instruction that the processor refused. Says whether the thread lives on.
     #[cold]
     pub(super) fn handle_fault(&mut self, signal: i32, code: i32, address: u64) -> bool {
+        if let Some(runs_on) = (signal == libc::SIGILL).then(|| self.meet_trap()).flatten() {
+            return runs_on;
+        }
         match (signal == libc::SIGILL).then(|| self.land_in_patch()).flatten() {
             Some(Landing::GoOn(_)) => return true,
             Some(Landing::GoOnWaiting(_)) => {

@@ -19,6 +19,10 @@ const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /
     /deps/libmimalloc- /deps/mimalloc- /deps/tikv-jemalloc";
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
+/// The files that hold virtual machines, and the rest of Go's standard library.
+const INTERPRETERS: [&str; 5] = ["libjvm", "libpython", "python", "libnode", "libruby"];
+const GO_PACKAGES: &str = "bufio bytes compress container context crypto encoding errors fmt hash io log \
+    maps math mime net os path reflect regexp slices sort strconv strings sync time type unicode vendor";
 
 impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
@@ -182,6 +186,15 @@ fn is_library(function: &str, source: Option<&str>) -> bool {
     let name = function.trim_start_matches(['<', '&']).trim_start_matches("dyn ");
     LIBRARY_NAMES.split(' ').any(|start| name.starts_with(start))
         || source.is_some_and(|it| LIBRARY_SOURCES.split(' ').any(|start| it.starts_with(start)))
+}
+
+/// Whether a function of a file belongs to a language, and not to a program. Nearly every stall in one
+/// has the same effect as a stall in its caller.
+pub(super) fn is_runtime(file: &str, function: &str) -> bool {
+    let package = function.split(['.', '/']).next().unwrap_or_default();
+    SYSTEM_FILES.iter().chain(&INTERPRETERS).any(|start| file.starts_with(start))
+        || is_library(function, None)
+        || function.contains('.') && GO_PACKAGES.split(' ').any(|known| known == package)
 }
 
 /// A function's own name, after that of its type or module: `File::sync`.

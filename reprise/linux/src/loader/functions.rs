@@ -56,21 +56,26 @@ impl Functions {
     }
 }
 
-/// Reads the table that Go 1.18 and later keep even in a stripped executable.
+/// Reads the table that Go 1.16 and later keep even in a stripped executable.
 fn go_functions(elf: &Elf<'static>) -> Option<Vec<Function>> {
     let (_, table) = elf.section(".gopclntab").or_else(|| elf.section(".data.rel.ro.gopclntab"))?;
     let half = |at: usize| Some(u32::from_le_bytes(*table.get(at..)?.first_chunk()?) as usize);
     let word = |at: usize| Some(u64::from_le_bytes(*table.get(at..)?.first_chunk()?) as usize);
-    if !matches!(half(0)?, 0xffff_fff0 | 0xffff_fff1) {
-        return None;
-    }
-    let (count, names, entries) = (word(8)?, word(32)?, word(64)?);
-    let text = Some(word(24)? as u64).filter(|&it| it != 0).or(Some(elf.section(".text")?.0))?;
+    // Before Go 1.18 its fields were whole addresses, and not offsets from the start of the code.
+    let (width, text, names, entries) = match half(0)? {
+        0xffff_fffa => (8, 0, word(24)?, word(56)?),
+        0xffff_fff0 | 0xffff_fff1 => {
+            let text = Some(word(24)? as u64).filter(|&it| it != 0);
+            (4, text.or(Some(elf.section(".text")?.0))?, word(32)?, word(64)?)
+        }
+        _ => return None,
+    };
+    let (count, field) = (word(8)?, |at: usize| if width == 8 { word(at) } else { half(at) });
     let function = |index: usize| {
-        let entry = entries + 8 * index;
-        let name = table.get(names + half(entries + half(entry + 4)? + 4)?..)?;
+        let entry = entries + 2 * width * index;
+        let name = table.get(names + half(entries + field(entry + width)? + width)?..)?;
         Some(Function {
-            range: text + half(entry)? as u64..text + half(entry + 8)? as u64,
+            range: text + field(entry)? as u64..text + field(entry + 2 * width)? as u64,
             name: std::ffi::CStr::from_bytes_until_nul(name).ok()?.to_str().ok(),
             stays_in_place: true,
         })

@@ -3,6 +3,7 @@
 //! Addresses here are those in the file. A position-independent file is later placed at some
 //! *base*, which is added to all of them. The base of a file with a fixed address is zero.
 
+mod breakpoints;
 mod constants;
 mod contents;
 mod differences;
@@ -23,7 +24,7 @@ mod watched_code;
 
 pub use elf::{Dependencies, dependencies};
 pub(crate) use lines::Lines;
-pub(crate) use patches::{Landing, RELAY_OFFSET, is_patch};
+pub(crate) use patches::{Landing, RELAY_OFFSET, TRAP, is_patch};
 pub use rewriting::rewrite;
 pub(crate) use unportable::{OPCODE_BYTES_MAX, asks_the_processor, is_approximation, opcodes_in};
 pub(crate) use unwind::Frame;
@@ -116,6 +117,8 @@ pub(crate) struct Executable {
     stubs: stubs::StubMap,
     unwinder: unwind::Unwinder,
     watched: std::sync::OnceLock<Vec<watched_code::Watched>>,
+    /// It is known only after a run with [`Patches::Noting`](reprise_host::Patches::Noting).
+    is_breakpoint_read: std::sync::atomic::AtomicBool,
 }
 
 impl Executable {
@@ -127,9 +130,19 @@ impl Executable {
 
     /// Whether the instruction at an original address had a `lock` prefix. The rewriter drops those.
     pub fn was_locked(&self, address: u64) -> bool {
-        let code =
-            self.segments.iter().filter_map(|it| it.1.get(address.checked_sub(it.0)? as usize..));
-        code.map(|it| iced_x86::Decoder::new(64, it, 0).decode()).any(|it| it.has_lock_prefix())
+        self.decode_original(address).any(|it| it.has_lock_prefix())
+    }
+
+    /// The same, but an exchange needs no prefix.
+    pub fn is_atomic(&self, address: u64) -> bool {
+        self.decode_original(address)
+            .any(|found| found.has_lock_prefix() || found.mnemonic() == iced_x86::Mnemonic::Xchg)
+    }
+
+    fn decode_original(&self, address: u64) -> impl Iterator<Item = iced_x86::Instruction> {
+        let segments = self.segments.iter();
+        let code = segments.filter_map(move |it| it.1.get(address.checked_sub(it.0)? as usize..));
+        code.map(|it| iced_x86::Decoder::new(64, it, 0).decode())
     }
 
     pub fn relay_pages(&self) -> Option<Range<u64>> {
@@ -225,6 +238,7 @@ impl Executable {
             stubs,
             unwinder,
             watched: Default::default(),
+            is_breakpoint_read: false.into(),
         })
     }
 

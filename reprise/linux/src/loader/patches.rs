@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 
 /// No instruction starts with this byte, so it raises SIGILL.
-pub(super) const TRAP: u8 = 0x60;
+pub(crate) const TRAP: u8 = 0x60;
 pub(super) const JUMP_BYTES: u64 = 5;
 /// How far a relay lies after the start of its patch.
 pub(crate) const RELAY_OFFSET: u64 = JUMP_BYTES + u32::from_le_bytes([TRAP; 4]) as u64;
@@ -162,6 +162,24 @@ impl Executable {
                 Landing::GoOn(address)
             }
         })
+    }
+
+    /// Where the instruction that began at an address now runs, if a thread can wait there.
+    pub(super) fn runs_at(&self, address: u64) -> Option<u64> {
+        let patches = &self.stubs.patches;
+        let before = &patches[..patches.partition_point(|patch| patch.range().start <= address)];
+        match before.last().filter(|patch| patch.range().contains(&address)) {
+            None => Some(address),
+            Some(patch) if address != patch.range().start => {
+                self.stubs.covered_instruction(address)
+            }
+            Some(patch) => match patch.kind {
+                Kind::Jump(stub) | Kind::Trap(stub) | Kind::TrapWhileWaiting(stub) => {
+                    Some(stub.into())
+                }
+                Kind::Call(_) | Kind::Nothing => None,
+            },
+        }
     }
 
     /// Changes the patches of a copy that has just been mapped. The change may outlast the run.

@@ -118,6 +118,7 @@ thread_local!(static HELD: RefCell<Weak<Arena>> = const { RefCell::new(Weak::new
 /// One thread's exclusive use of the guests' addresses, for as long as it has any process.
 pub struct Arena {
     pub processor: Processor,
+    pub(super) breakpoints: RefCell<super::breakpoints::Breakpoints>,
     /// The address space whose code was last put in place, and the one that last ran.
     active: Cell<Option<SpaceId>>,
     entered: Cell<Option<SpaceId>>,
@@ -175,9 +176,14 @@ impl Arena {
         HELD.with_borrow_mut(|held| {
             held.upgrade().unwrap_or_else(|| {
                 let state = RefCell::new(STATE.lock().unwrap_or_else(PoisonError::into_inner));
-                let (active, entered) = Default::default();
-                let arena =
-                    Rc::new(Arena { processor: Processor::claim(), active, entered, state });
+                let (active, entered, breakpoints) = Default::default();
+                let arena = Rc::new(Arena {
+                    processor: Processor::claim(),
+                    breakpoints,
+                    active,
+                    entered,
+                    state,
+                });
                 *held = Rc::downgrade(&arena);
                 arena
             })

@@ -3,6 +3,7 @@
 mod access;
 mod arena;
 mod beyond_the_slot;
+mod breakpoints;
 mod code;
 mod copies;
 mod fixed_code;
@@ -150,6 +151,7 @@ impl AddressSpace {
         });
         executable.choose_patches(base, patches);
         executable.set_traps(base);
+        self.note_change_of_code();
         for pages in &executable.executable_pages {
             self.marks.runnable.set(base + pages.start..base + pages.end, true);
         }
@@ -165,6 +167,7 @@ impl AddressSpace {
         let is_it =
             |it: &Module| !it.executable.is_fixed && it.base + it.executable.span.start == start;
         let Some(index) = self.modules.iter().position(is_it) else { return };
+        self.remove_own_breakpoints();
         let module = self.modules.remove(index);
         let (base, Executable { span, writable, .. }) = (module.base, &*module.executable);
         self.marks.forget(&(base + span.start..base + span.end));
@@ -499,6 +502,7 @@ impl AddressSpace {
 
 impl Drop for AddressSpace {
     fn drop(&mut self) {
+        self.remove_own_breakpoints();
         // Static data is made ready by the next program that has it.
         if self.arena.region(self.seats.slot).count() == 1 {
             self.protected.clear();

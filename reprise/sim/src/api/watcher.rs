@@ -89,6 +89,14 @@ pub trait Watcher {
     /// and when they are seen to [contest](reprise_host::Scheduling::found_shared_site) it.
     fn shared(&mut self, _node: NodeId, _site: &str, _is_contested: bool) {}
 
+    /// Whether to call [`Watcher::visited`] in this event of this machine, which makes it much slower.
+    fn wants_visits(&self, _machine: NodeId) -> bool {
+        false
+    }
+
+    /// Called when an executable's thread [visits a site](reprise_host::Scheduling::visited_site).
+    fn visited(&mut self, _visit: reprise_host::Visit, _name: &dyn Fn() -> Option<String>) {}
+
     /// Called with what an executable's event has [cost](reprise_host::Scheduling::computed).
     fn computed(&mut self, _steps: u64) {}
 

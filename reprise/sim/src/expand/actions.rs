@@ -57,6 +57,8 @@ impl Expansion<'_> {
                 )
             }
             FaultKind::AccessStall => (60, access_stall(rule, rng)),
+            // Only the guided search learns other sites.
+            FaultKind::SiteStall => (30, Action::SiteStall("*".into())),
             FaultKind::Upgrade => (5, Action::Upgrade),
             FaultKind::Downgrade => (5, Action::Downgrade),
             FaultKind::Reconfigure => (10, self.reconfigure(rng)),

@@ -40,6 +40,7 @@ impl Entry {
 pub(super) struct FeatureMap {
     pub cues: Cues,
     pub sites: super::shared_sites::SharedSites,
+    pub census: super::census::Census,
     /// How the nodes were at the end of the latest run, which shows the roles that only one has.
     pub settled: Option<Moment>,
     entries: BTreeMap<Signal, Vec<Entry>>,

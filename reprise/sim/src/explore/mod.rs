@@ -4,6 +4,7 @@
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
 
+mod census;
 mod cues;
 mod feature_map;
 mod features;

@@ -170,6 +170,7 @@ impl Strategy {
         signals.retain(|&it| it != Signal::Removed);
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
+        extractor.list_visits(std::mem::take(&mut self.features.census.is_due));
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
         let (cost, seen) = (extractor.cost(), extractor.finish());
         if let Some(turn) = candidate.turn {
@@ -195,6 +196,7 @@ impl Strategy {
         }
         self.features.cues.add(seen.cues);
         self.features.sites.add(seen.sites);
+        seen.visits.into_iter().for_each(|visits| self.features.census.add(&plan, visits));
         self.features.settled = seen.settled;
         let new = self.features.add(&plan, seen.hits, &mut self.rng);
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {

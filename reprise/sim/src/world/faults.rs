@@ -365,6 +365,7 @@ impl World<'_> {
             Action::Preempt { .. } | Action::ThreadStall { .. } | Action::AccessStall { .. } => {
                 self.begin_preempting(index, node)
             }
+            Action::SiteStall(_) => self.machine(node).threads.awaited_sites.push(index),
             Action::Buggify { .. } => self.sites.enable(site, node, index),
             Action::Lull { .. } => self.lulls.push(index),
             // These act on links, which `apply_to_links` has dealt with.
@@ -473,13 +474,14 @@ impl World<'_> {
             .is_some()
     }
 
-    /// Begins the calm: cancels every fault that is still waiting for a probe or a disk call.
+    /// Begins the calm: cancels every fault that is still waiting for a probe, a site or a disk call.
     pub fn calm(&mut self) {
         self.sites.disarm();
         self.operator.awaited_calls.clear();
         for node in self.nodes() {
             let machine = self.machine(node);
             machine.countdowns.clear();
+            machine.threads.awaited_sites.clear();
             let mut drive = machine.mount.drive();
             drive.instructions.calls_left = None;
             drive.instructions.awaited_call = None;
@@ -501,7 +503,7 @@ fn lasts_a_while(action: &Action) -> bool {
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
         Spare | Echo | Lull | AccessStall => true,
-        Reconfigure | SaveDisk | LoadDisk | Operator => false,
+        Reconfigure | SaveDisk | LoadDisk | Operator | SiteStall => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
             false

@@ -3,7 +3,7 @@
 use super::targets::mentions_role;
 use super::{Due, NodeSet, World};
 use reprise_host::NodeId;
-use reprise_plan::{Action, Fault, Plan};
+use reprise_plan::{Action, Fault, Happening, Plan};
 
 pub(crate) struct RoleWatch {
     /// Asking for roles after every handler costs time, so it is done only if the plan needs it.
@@ -14,12 +14,13 @@ pub(crate) struct RoleWatch {
     waiting: Vec<(usize, Cue)>,
 }
 
-/// What a fault waits for: a role's bit, or a kind of message.
+/// What a fault waits for: a role's bit, a kind of message, or a happening.
 #[derive(Clone, Copy, PartialEq)]
 enum Cue {
     Role(u32),
     Sent(u16),
     Incoming(u16),
+    After(Happening),
 }
 
 impl RoleWatch {
@@ -42,7 +43,8 @@ impl World<'_> {
         let role = place(spec.roles, &on.role).and_then(|bit| 1u32.checked_shl(bit.into()));
         let cue = (role.map(Cue::Role))
             .or(place(spec.message_kinds, &on.sent).map(Cue::Sent))
-            .or(place(spec.message_kinds, &on.incoming).map(Cue::Incoming));
+            .or(place(spec.message_kinds, &on.incoming).map(Cue::Incoming))
+            .or(on.after.map(Cue::After));
         self.roles.waiting.extend(cue.map(|cue| (fault, cue)));
     }
 
@@ -50,7 +52,11 @@ impl World<'_> {
     pub fn note_roles(&mut self, node: NodeId, held: u32, has_restarted: bool) {
         let gained = held & !std::mem::replace(&mut self.roles.held[node.index()], held);
         if gained != 0 {
-            self.set_off(node, |cue| matches!(cue, Cue::Role(role) if role & gained != 0));
+            self.set_off(
+                node,
+                self.now,
+                |cue| matches!(cue, Cue::Role(role) if role & gained != 0),
+            );
         }
         if gained != 0 || has_restarted {
             self.echoes.era += 1;
@@ -62,12 +68,20 @@ impl World<'_> {
     #[inline]
     pub(super) fn note_message(&mut self, from: NodeId, to: NodeId, kind: u16) {
         if !self.roles.waiting.is_empty() && from.max(to).0 < self.node_count {
-            self.set_off(from, |cue| cue == Cue::Sent(kind));
-            self.set_off(to, |cue| cue == Cue::Incoming(kind));
+            self.set_off(from, self.now, |cue| cue == Cue::Sent(kind));
+            self.set_off(to, self.now, |cue| cue == Cue::Incoming(kind));
         }
     }
 
-    fn set_off(&mut self, node: NodeId, has_come: impl Fn(Cue) -> bool) {
+    /// `at` is the node's own time, which is later than the world's if its handler has waited.
+    #[inline]
+    pub(super) fn note_happening(&mut self, node: NodeId, happening: Happening, at: u64) {
+        if !self.roles.waiting.is_empty() && node.0 < self.node_count {
+            self.set_off(node, at, |cue| cue == Cue::After(happening));
+        }
+    }
+
+    fn set_off(&mut self, node: NodeId, came_at: u64, has_come: impl Fn(Cue) -> bool) {
         let (faults, waiting) = (&self.plan.faults, &mut self.roles.waiting);
         let Some(&(first, _)) = waiting.iter().find(|(_, cue)| has_come(*cue)) else { return };
         let is_due = |&mut (fault, cue): &mut (usize, Cue)| {
@@ -75,7 +89,7 @@ impl World<'_> {
         };
         for (index, cue) in Vec::from_iter(waiting.extract_if(.., is_due)) {
             let fault = &faults[index];
-            let at = self.now + fault.on.as_ref().map_or(0, |on| on.delay.as_micros());
+            let at = came_at + fault.on.as_ref().map_or(0, |on| on.delay.as_micros());
             if at >= self.calm_at {
                 continue;
             }

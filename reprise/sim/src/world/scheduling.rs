@@ -4,10 +4,10 @@
 //! strikes, with luck that is keyed by the fault, the node and the time, like that of any other.
 
 use super::triggers::Boundary;
-use super::{Context, Power, World};
+use super::{Context, Due, Power, World};
 use crate::luck::{Draws, Purpose};
-use reprise_host::{AccessStall, Instant, Interest, NodeId, Scheduling, Span, WallTime};
-use reprise_plan::{Action, Chance, Effect, Note};
+use reprise_host::{AccessStall, Instant, Interest, NodeId, Scheduling, Span, Visit, WallTime};
+use reprise_plan::{Action, Chance, Effect, Happening, Note};
 
 /// An access stall lasts for at least this part of its longest.
 const SHORTEST_STALL_DIVISOR: u64 = 16;
@@ -19,6 +19,8 @@ const SITES_MAX: usize = 256;
 pub(crate) struct Threads {
     /// The faults that are in force.
     faults: Vec<usize>,
+    /// The `site_stall` faults that wait for a thread.
+    pub(super) awaited_sites: Vec<usize>,
     /// The fault that strikes next, with the bits that decide how long a stall lasts.
     next: Option<(usize, u64)>,
     choice_draws: Draws,
@@ -121,6 +123,7 @@ impl Scheduling for Context<'_, '_> {
     fn named_sites(&self, fault: usize) -> &[String] {
         match &self.world.faults[fault].fault.action {
             Action::AccessStall { sites, .. } => sites,
+            Action::SiteStall(site) => std::slice::from_ref(site),
             _ => &[],
         }
     }
@@ -152,6 +155,35 @@ impl Scheduling for Context<'_, '_> {
         }
     }
 
+    fn awaited_sites(&self) -> &[usize] {
+        &self.world.machines[self.node.index()].threads.awaited_sites
+    }
+
+    fn luck_of_site(&self, fault: usize) -> u64 {
+        self.world.faults[fault].rng_for(self.world.plan.luck.0).next_u64()
+    }
+
+    fn reach_awaited_site(&mut self, fault: usize, thread: &dyn Fn() -> String) -> Span {
+        // The rest of a killed process's event never really happened.
+        if !self.settle(Boundary::None) {
+            return Span::micros(1);
+        }
+        let (node, now, world) = (self.node, self.local_time(), &mut *self.world);
+        world.machine(node).threads.awaited_sites.retain(|&other| other != fault);
+        let until = world.begin_effect(fault, now);
+        let stall = Span::micros(until - now);
+        world.took_effect(fault, || format!("{} stalled for {stall}", thread()));
+        world.schedule(until, Due::Lift { fault });
+        world.note_happening(node, Happening::SiteStall, now);
+        stall
+    }
+
+    fn visited_site(&mut self, visit: Visit, name: &dyn Fn() -> Option<String>) {
+        if self.is_running() {
+            self.world.recorder.watcher.visited(visit, name);
+        }
+    }
+
     fn computed(&mut self, steps: u64) {
         self.world.recorder.watcher.computed(steps);
     }
@@ -167,7 +199,9 @@ impl Scheduling for Context<'_, '_> {
         let trace = recorder.traced.is_some();
         let callers = trace && recorder.wants_stacks();
         let system_calls = trace && recorder.options.as_ref().is_some_and(|it| it.system_calls);
-        Interest { trace, callers, system_calls, features: self.world.is_sampled() }
+        let features = self.world.is_sampled();
+        let sites = features && recorder.watcher.wants_visits(self.node);
+        Interest { trace, callers, system_calls, features, sites }
     }
 
     fn traced_effects(&self) -> usize {

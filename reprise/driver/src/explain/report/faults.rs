@@ -5,7 +5,8 @@ use crate::explain::experiments::Experiments;
 use crate::explain::gather::{FaultTrack, Summary};
 use crate::explain::words::{self, count, fault_name, join, roughly};
 use reprise_plan::{
-    Action, Chance, CrashPoint, Fate, Fault, NodeId, Pick, SiteInfo, Span, Target, Throttle,
+    Action, Chance, CrashPoint, Fate, Fault, Happening, NodeId, Pick, SiteInfo, Span, Target,
+    Throttle,
 };
 use serde::Serialize;
 
@@ -88,6 +89,12 @@ fn describe(case: &Case<'_>, index: usize, fault: &Fault, track: &FaultTrack) ->
             (Some(role), ..) => format!("set off by a node becoming {role}"),
             (_, Some(kind), _) => format!("set off by a node sending {kind}"),
             (.., Some(kind)) => format!("set off by {kind} on its way to a node"),
+            _ if trigger.after == Some(Happening::Answer) => {
+                "set off by a node answering a client".into()
+            }
+            _ if trigger.after == Some(Happening::SiteStall) => {
+                "set off by a thread's stall".into()
+            }
             _ => format!("set off by probe {}", site(&case.catalog.probes, &trigger.probe)),
         };
         if trigger.after_calls > 0 && !trigger.probe.is_empty() {
@@ -181,6 +188,13 @@ fn action(case: &Case<'_>, fault: &Fault, who: &str, lasts: Span) -> String {
                 few => few.join(" and "),
             };
             format!("threads of {who} stalled for up to {} at {place} {during}", roughly(*by))
+        }
+        Action::SiteStall(site) => {
+            let place = if site == "*" { "an I/O call" } else { site };
+            format!(
+                "the next thread of {who} to reach {place} stalled for {}",
+                roughly(fault.lasts)
+            )
         }
         Action::Upgrade => format!("upgrade of {who}; {back} on the next version"),
         Action::Downgrade => format!("downgrade of {who}; {back} on the version before"),

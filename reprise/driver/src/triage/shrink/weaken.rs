@@ -117,7 +117,7 @@ fn plainer_actions(struck: &FiredFault<'_>) -> Vec<Fault> {
         Action::Terminate | Action::Operator(_) => vec![Action::Crash],
         Action::PowerLoss | Action::Partition { .. } => vec![Action::Crash],
         Action::SaveDisk(_) | Action::Echo { .. } | Action::Lull { .. } => vec![],
-        Action::AccessStall { .. } => vec![],
+        Action::AccessStall { .. } | Action::SiteStall(_) => vec![],
         Action::Spare { .. } => vec![Action::Crash, Action::Pause, Action::Wipe],
         Action::Upgrade | Action::Downgrade | Action::Reconfigure(_) => vec![Action::Crash],
         Action::Wipe | Action::Rollback { .. } | Action::LoadDisk(_) => {

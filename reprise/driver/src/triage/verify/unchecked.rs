@@ -5,7 +5,7 @@ use super::comparison::{CATCHES_NEEDED, Comparison, Observed};
 use crate::runner::Run;
 use crate::triage::Oracle;
 use crate::triage::failed_run::probes;
-use reprise_plan::{Catalog, FailureKind, FaultKind, Outcome, Plan};
+use reprise_plan::{Action, Catalog, FailureKind, FaultKind, Outcome, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The checks of the broken property that many of the old build's runs have made, and none yet of the
@@ -46,7 +46,33 @@ impl UnmadeChecks {
 impl Comparison<'_> {
     /// What the old build put to the test in showing the bug, and the new one does not.
     pub(super) fn unchecked_property(&self) -> Option<String> {
-        self.removed_check().or_else(|| self.unreached_check()).or_else(|| self.withheld_fault())
+        let check = self.removed_check().or_else(|| self.unreached_check());
+        check.or_else(|| self.withheld_fault()).or_else(|| self.unreached_site())
+    }
+
+    /// A site at which many catches stalled a thread, and no run of the new build does. An edit may have
+    /// only renamed its function.
+    fn unreached_site(&self) -> Option<String> {
+        fn stalled<'a>(plan: &'a Plan, side: &Option<Observed>) -> BTreeSet<&'a String> {
+            let outcome = side.as_ref().and_then(|side| side.run.outcome.as_ref());
+            let faults = plan.faults.iter().zip(outcome.into_iter().flat_map(|run| &run.faults));
+            let sites = faults.filter_map(|(fault, effect)| match &fault.action {
+                Action::SiteStall(site) if effect.count > 0 => Some(site),
+                _ => None,
+            });
+            sites.collect()
+        }
+        let mut catches = BTreeMap::<&String, usize>::new();
+        for trial in self.trials.iter().filter(|trial| trial.is_catch()) {
+            stalled(&trial.plan, &trial.before)
+                .into_iter()
+                .for_each(|site| *catches.entry(site).or_default() += 1);
+        }
+        for site in self.trials.iter().flat_map(|trial| stalled(&trial.plan, &trial.after)) {
+            catches.remove(site);
+        }
+        let (site, _) = catches.into_iter().find(|&(_, count)| count >= CATCHES_NEEDED / 2)?;
+        Some(format!("a stall at `{site}`, which no run reaches"))
     }
 
     /// The broken assertion, if it has to be reached and no run of the new build does so.

@@ -115,6 +115,11 @@ impl<'a> Extractor<'a> {
         }
     }
 
+    /// Has it list the sites that threads visit.
+    pub fn list_visits(&mut self, is_wanted: bool) {
+        self.seen.visits = is_wanted.then(Default::default);
+    }
+
     /// What the run has cost so far, in events.
     pub fn cost(&self) -> u64 {
         self.events + self.blocking_calls * EVENTS_PER_BLOCKING_CALL + self.steps / STEPS_PER_EVENT
@@ -241,7 +246,9 @@ impl Watcher for Extractor<'_> {
     fn restarting(&mut self) {
         self.supervisor.restarting();
         let supervisor = std::mem::replace(&mut self.supervisor, Box::leak(Box::new(())));
+        let lists_visits = self.seen.visits.is_some();
         *self = Extractor::new(supervisor, self.catalog, self.wanted, self.plan, self.idle_gap);
+        self.list_visits(lists_visits);
     }
 
     fn entering(&mut self, handler: &Handler) {
@@ -310,6 +317,17 @@ impl Watcher for Extractor<'_> {
     fn shared(&mut self, node: NodeId, site: &str, is_contested: bool) {
         if self.is_node(node) {
             self.seen.sites.push((site.into(), is_contested));
+        }
+    }
+
+    fn wants_visits(&self, machine: NodeId) -> bool {
+        // The first start runs much code that never runs again.
+        self.seen.visits.is_some() && self.is_node(machine) && self.present.at >= self.idle_gap
+    }
+
+    fn visited(&mut self, visit: reprise_host::Visit, name: &dyn Fn() -> Option<String>) {
+        if let Some(visits) = &mut self.seen.visits {
+            visits.add(visit, self.present.at, name);
         }
     }
 

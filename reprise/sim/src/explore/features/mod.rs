@@ -21,6 +21,8 @@ pub(super) struct RunFeatures {
     pub cues: Vec<super::cues::Cue>,
     /// The instructions through which threads communicated, and whether each was contested.
     pub sites: Vec<(String, bool)>,
+    /// The sites that threads visited, if the run was to list them.
+    pub visits: Option<super::census::Visits>,
     /// Each violation that the plan left out: a hash of its symptom, and where it was.
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.

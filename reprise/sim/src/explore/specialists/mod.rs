@@ -58,8 +58,10 @@ specialists! {
     comebacks: [8, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
-    // Only executables have threads, and their profile gives it a share.
+    // These are for executables, whose profile gives them shares.
     thread_races: [0, 0],
+    site_stalls: [0, 0],
+    broken_promises: [0, 0],
 }
 
 /// Those whose plans are made for the check of service. They have few faults and much load.

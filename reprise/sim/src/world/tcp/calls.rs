@@ -2,6 +2,7 @@
 
 use super::{Payload, Segment, Socket, Style, World};
 use reprise_host::{NodeId, Party, SocketError, SocketId, SocketState};
+use reprise_plan::Happening;
 use std::io::Read;
 
 impl World<'_> {
@@ -69,6 +70,12 @@ impl World<'_> {
             Some(Payload::Bytes(earlier)) => earlier.extend_from_slice(bytes),
             _ if bytes.is_empty() => {}
             _ => self.emit(id, Payload::Bytes(bytes.into()), 0),
+        }
+        let peer = self.socket(id).remote.filter(|_| !bytes.is_empty());
+        if let (Party::Node(node), Some((peer, _))) = (owner, peer)
+            && self.as_server(peer).is_none()
+        {
+            self.note_happening(node, Happening::Answer, now);
         }
     }
 

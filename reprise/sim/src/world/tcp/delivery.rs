@@ -97,7 +97,7 @@ impl World<'_> {
     }
 
     /// The party's machine, unless it is a client or runs one.
-    fn as_server(&self, party: Party) -> Option<NodeId> {
+    pub(super) fn as_server(&self, party: Party) -> Option<NodeId> {
         match party {
             Party::Node(node) if node.0 < self.node_count || self.is_replaced(node) => Some(node),
             _ => None,

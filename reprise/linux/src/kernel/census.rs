@@ -1,0 +1,106 @@
+//! Lists the sites that threads visit, so that the guided search can aim a `site_stall` at them.
+//!
+//! Threads run from [watched copies](crate::memory) meanwhile, which change nothing that they can see.
+//! Those log each access to memory outside the stack. A stall anywhere else has the same effect as one
+//! before the next such access.
+
+use super::site_stalls::is_io_call;
+use super::stacks::is_runtime;
+use super::{Kernel, Running, machine};
+use reprise_host::Visit;
+use rustc_hash::FxHashMap;
+use syscalls::x86_64::Sysno;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// So many accesses are watched in each life of a node, which bounds what a census costs.
+const ACCESSES_MAX: u64 = 1 << 27;
+/// A site is steady once it has been visited in so many periods, each of so many nanoseconds.
+const STEADY_PERIODS: u32 = 5;
+const PERIOD: u64 = 1 << 27;
+const RECENT_SITES: usize = 1 << 13;
+/// An I/O call is told from others by so many frames.
+const CALL_FRAMES: usize = 16;
+
+#[derive(Default)]
+pub(super) struct Census {
+    accesses: u64,
+    /// For each site: the latest period in which it was visited, and in how many it has been.
+    periods: FxHashMap<u64, (u64, u32)>,
+    /// Some of the instructions that have been visited, each with the period. They are quicker to look up.
+    recent: Vec<(u64, u64)>,
+}
+
+impl Census {
+    /// Whether a visit is news, and if so, whether the site is now steady.
+    fn count(&mut self, site: u64, period: u64) -> Option<bool> {
+        let (latest, count) = self.periods.entry(site).or_insert((u64::MAX, 0));
+        (std::mem::replace(latest, period) != period).then_some(())?;
+        *count += 1;
+        matches!(*count, 1 | STEADY_PERIODS).then_some(*count > 1)
+    }
+}
+
+impl Kernel {
+    #[inline]
+    pub(super) fn is_taking_census(&self) -> bool {
+        self.scheduler.interest.sites && self.census.accesses < ACCESSES_MAX
+    }
+
+    /// Tells an I/O call from those that other code makes. It is made from names, so it means the same in
+    /// the next build. An interpreter's stack says little, so the thread and what it uses count too.
+    pub(super) fn hash_of_call(&self, call: Sysno) -> u32 {
+        let thread = &self.threads[self.current];
+        let names = thread
+            .name
+            .bytes()
+            .chain(self.describe_descriptor(thread.registers.rdi as i32).bytes());
+        let letters = Vec::from_iter(names.filter(u8::is_ascii_alphabetic));
+        let frames = self.unwind(self.current).take(CALL_FRAMES);
+        frames.fold(xxh3_64_with_seed(&letters, call as u64), |hash, (_, place, _)| {
+            place.function_hash(hash)
+        }) as u32
+    }
+}
+
+impl Running<'_> {
+    /// Looks through what has been logged since there was room for so many accesses.
+    pub(super) fn count_logged_sites(&mut self, room: u64) {
+        if !self.is_taking_census() {
+            return;
+        }
+        let (left, period) = (self.arena.processor.room_in_log(), self.clock.monotonic / PERIOD);
+        self.census.accesses += room - left;
+        self.scheduler.steps += room - left;
+        self.census.recent.resize(RECENT_SITES, (0, 0));
+        for place in left + 1..=room {
+            let site = self.arena.processor.logged(place).site;
+            let recent = &mut self.census.recent[site as usize % RECENT_SITES];
+            if std::mem::replace(recent, (site, period)) != (site, period)
+                && let Some(is_steady) = self.census.count(site, period)
+                && let Some(module) = self.kernel.memory().module_at(site)
+            {
+                let (file, address) = (&module.executable, site - module.base);
+                let key = xxh3_64_with_seed(file.name.as_bytes(), address);
+                let name = || {
+                    let name = file.has_function_at(address).then(|| file.site_name(address));
+                    name.filter(|name| !is_runtime(&file.name, name))
+                };
+                let visit = Visit { key, is_steady, is_atomic: file.is_atomic(address) };
+                machine(self.host).visited_site(visit, &name);
+            }
+        }
+    }
+
+    /// Called before the first try of a system call.
+    pub(super) fn count_call(&mut self, call: Sysno) {
+        if !self.scheduler.interest.sites || !is_io_call(call) {
+            return;
+        }
+        let (stack, period) = (self.hash_of_call(call), self.clock.monotonic / PERIOD);
+        let key = xxh3_64(&stack.to_le_bytes());
+        if let Some(is_steady) = self.census.count(key, period) {
+            let name = || Some(format!("{}#{stack:08x}", call.name()));
+            self.machine().visited_site(Visit { key, is_steady, is_atomic: false }, &name);
+        }
+    }
+}
