@@ -91,7 +91,8 @@ fn a_broken_lock_in_safe_rust_is_found() {
 fn a_race_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
     let workdir = compiled("plain.c");
     describe(&workdir, &["lost_update"]);
-    let finding = first_finding(&workdir, "");
+    workdir.write("no-sites.toml", "faults.site_stall.percent = 0");
+    let finding = first_finding(&workdir, "--profile no-sites.toml");
     let plan: Value = serde_json::from_str(
         &std::fs::read_to_string(workdir.path(text(&finding["plan"]))).unwrap(),
     )
@@ -115,6 +116,59 @@ fn a_race_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
     assert_eq!(run(&workdir, 1, &format!("verify {id}"))["verdict"], "not_fixed");
     describe(&workdir, &["lost_update", "fixed"]);
     assert_eq!(run(&workdir, 0, &format!("verify {id}"))["verdict"], "fixed");
+}
+
+/// Only a stall at a site, and a kill, can show its bug.
+const SITES_AND_KILLS: &str = "only_faults = ['site_stall', 'crash']";
+
+#[test]
+fn a_kill_during_a_stall_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
+    let workdir = compiled("applied.c");
+    workdir.write("sites.toml", SITES_AND_KILLS);
+    let hunt = "hunt --jobs 1 --first --runs 300 --profile sites.toml";
+    describe(&workdir, &["fixed"]);
+    run(&workdir, 0, hunt);
+    describe(&workdir, &[]);
+    let id = run(&workdir, 1, hunt)["findings"][0]["id"].take();
+    let (id, source) = (text(&id), workdir.read("applied.c"));
+
+    let story = workdir.run(&format!("explain {id}")).text(1);
+    assert!(story.contains("the next thread of n0 to reach"), "{story}");
+    let names_it = |line: &str| line.contains("at applied.c:") && line.contains("stalled for");
+    assert!(story.lines().any(names_it), "{story}");
+
+    let verdict_with = |source: String, status| {
+        workdir.write("applied.c", &source);
+        compile(&workdir, "applied.c");
+        run(&workdir, status, &format!("verify {id}"))["verdict"].take()
+    };
+    // These edits only move the instructions, and only rename their functions.
+    let moved = source
+        .replace("{ checked++;", "{ getpid(), checked++;")
+        .replace("is_fixed = count", "getpid(), getppid(), is_fixed = count");
+    assert_eq!(verdict_with(moved, 1), "not_fixed");
+    let renamed = source
+        .replace("check_change", "check")
+        .replace("int main(", "__attribute__((noinline)) int serve(")
+        + "int main(int count, char **arguments) { return serve(count, arguments); }";
+    workdir.write("applied.c", &renamed);
+    compile(&workdir, "applied.c");
+    assert!(!workdir.command(&format!("verify {id}")).output().unwrap().status.success());
+    describe(&workdir, &["fixed"]);
+    assert_eq!(verdict_with(source, 0), "fixed");
+}
+
+#[test]
+fn a_farms_sandbox_lists_sites_and_stalls_at_them() {
+    let workdir = compiled("applied.c");
+    workdir.write("sites.toml", SITES_AND_KILLS);
+    describe(&workdir, &[]);
+    let (_up, farm) = start_farm(&workdir);
+    let options = "--first --no-shrink --seeds 0..4 --guided --profile sites.toml --json";
+    let build = run(&workdir, 0, "build")["build_id"].take();
+    let line = format!("hunt {options} --build {} --farm {}", text(&build), text(&farm["url"]));
+    let found = Running::start(workdir.command(&line).env("REPRISE_TOKEN", text(&farm["token"])));
+    assert_eq!(found.finish().json(1)["findings"][0]["kind"], "crash");
 }
 
 #[test]

@@ -123,7 +123,7 @@ impl Program {
         steps.0
     }
 
-    fn watch<const NODES: u8>(
+    pub fn watch<const NODES: u8>(
         &self,
         argument: &str,
         luck: u64,

@@ -13,3 +13,4 @@ mod other_processes;
 mod posix_timers;
 mod races;
 mod random_calls;
+mod sites;

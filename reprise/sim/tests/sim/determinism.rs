@@ -10,7 +10,7 @@ fn under_a_storm_of_every_fault_runs_repeat_and_every_kind_takes_effect() {
     let mut profile = String::from(
         "duration = \"6s\"\nbursts.count = 1\naim.episode_gap = [\"1ms\", \"100ms\"]\n",
     );
-    profile += "faults.access_stall.percent = 50\n";
+    profile += "faults.access_stall.percent = 50\nfaults.site_stall.percent = 50\n";
     for kind in FaultKind::ALL.iter().filter(|&&kind| kind != FaultKind::Buggify) {
         profile += &format!("faults.{kind}.every = \"3s\"\n");
     }

@@ -137,8 +137,10 @@ fn a_short_profile_changes_only_what_it_mentions() {
 
 #[test]
 fn each_seed_leaves_some_kinds_of_fault_out_and_each_kind_is_in_some_seeds() {
-    let profile =
-        Profile::parse::<Toy>("duration = \"600s\"\nfaults.access_stall.percent = 50").unwrap();
+    let profile = Profile::parse::<Toy>(
+        "duration = \"600s\"\nfaults.access_stall.percent = 50\nfaults.site_stall.percent = 50",
+    )
+    .unwrap();
     let plans: Vec<Plan> = (0..200).map(|seed| expand::<Toy>(&profile, Seed(seed))).collect();
     let has = |plan: &Plan, kind| plan.faults.iter().any(|fault| fault.action.kind() == kind);
     for &kind in FaultKind::ALL {

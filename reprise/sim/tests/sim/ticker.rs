@@ -84,6 +84,11 @@ impl Ticker {
         {
             machine.stall_at(stall.fault, "tick+0x0".into(), stall.key, &|| "the ticker".into());
         }
+        if let Some(machine) = host.machine()
+            && let Some(&fault) = machine.awaited_sites().first()
+        {
+            machine.reach_awaited_site(fault, &|| "the ticker".into());
+        }
         for peer in (0..NODES).map(NodeId).filter(|&peer| peer != self.node) {
             host.send(peer, self.ticks.to_string().as_bytes());
         }
