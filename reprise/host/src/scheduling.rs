@@ -182,6 +182,8 @@ pub struct Visit {
     pub is_steady: bool,
     /// Whether it is an atomic instruction, such as one that takes a lock.
     pub is_atomic: bool,
+    /// Whether threads have been seen to communicate through it.
+    pub is_shared: bool,
 }
 
 /// What is being collected from an event, so that a node can skip work whose result is not needed.

@@ -45,6 +45,13 @@ impl Fault {
     pub fn timed(at: Span, lasts: Span, target: Target, action: Action) -> Fault {
         Fault { at, on: None, lasts, target, action, salt: 0, crash_point: None, keeps: Vec::new() }
     }
+
+    /// The kinds of message [on a stream](is_stream_kind) that it waits for or picks.
+    pub fn stream_kinds(&self) -> impl Iterator<Item = &String> {
+        let picked = self.action.pick().and_then(|pick| pick.kind.as_ref());
+        let awaited = self.on.as_ref().and_then(Trigger::message);
+        picked.into_iter().chain(awaited).filter(|kind| is_stream_kind(kind))
+    }
 }
 
 /// Where in its disk calls a process dies, and what becomes of the changes that it had not synced.
@@ -181,7 +188,7 @@ pub struct Pick {
     /// Only messages to these nodes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to: Option<Target>,
-    /// Only messages of this kind, as the system names it.
+    /// Only messages of this kind, as the system names it or as it shows [on a stream](is_stream_kind).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
     /// Only messages of more bytes than this, as on a path with a wrong MTU.
@@ -198,6 +205,13 @@ impl Pick {
     pub fn covers_length(&self, bytes: usize) -> bool {
         self.longer_than.is_none_or(|limit| bytes > limit as usize)
     }
+}
+
+/// Whether a kind of message is one that the simulator tells from the bytes of a TCP connection between
+/// nodes. It has the listener's port, `>` for bytes to the listener or `<` for bytes from it, and perhaps
+/// their first words or their type, as in `7000> POST /vote HTTP/` and `2380< type 8`.
+pub fn is_stream_kind(kind: &str) -> bool {
+    kind.split_once(['<', '>']).is_some_and(|(port, _)| port.parse::<u16>().is_ok())
 }
 
 /// A limit on the bandwidth between nodes. What exceeds it waits in a queue.

@@ -33,6 +33,7 @@ pub use expected::Expected;
 pub use failure::{Failure, FailureKind, HandlerInfo};
 pub use fault::{
     Action, Chance, CrashPoint, Fate, Fault, Happening, Pick, Target, Throttle, Trigger,
+    is_stream_kind,
 };
 pub use fault_kind::{FaultKind, UnknownFaultKind};
 pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};

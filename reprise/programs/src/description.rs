@@ -116,6 +116,9 @@ pub struct Trial {
     pub chose: bool,
     /// The shapes of the errors that they logged, which are therefore harmless.
     pub usual_errors: BTreeSet<String>,
+    /// The start of their logs.
+    #[serde(skip)]
+    pub log: crate::pack::suggestions::Log,
     /// The test commands that have run.
     #[serde(skip)]
     pub commands: BTreeSet<usize>,

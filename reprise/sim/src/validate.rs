@@ -232,13 +232,12 @@ impl FaultCheck<'_> {
     fn all(&self) -> Checked {
         span("lasts", self.fault.lasts)?;
         if let Some(trigger) = &self.fault.on {
-            let kinds = &self.catalog.message_kinds;
             let Trigger { probe, role, sent, incoming, after, .. } = trigger;
             match (&**probe, role, sent, incoming, after) {
                 (probe, None, None, None, None) => site("on.probe", probe, &self.catalog.probes)?,
                 ("", Some(role), None, None, None) => named("on.role", role, &self.catalog.roles)?,
-                ("", None, Some(kind), None, None) => named("on.sent", kind, kinds)?,
-                ("", None, None, Some(kind), None) => named("on.incoming", kind, kinds)?,
+                ("", None, Some(kind), None, None) => self.message_kind("on.sent", kind)?,
+                ("", None, None, Some(kind), None) => self.message_kind("on.incoming", kind)?,
                 ("", None, None, None, Some(_)) => {}
                 _ => {
                     let problem =
@@ -355,10 +354,17 @@ impl FaultCheck<'_> {
         }
     }
 
+    fn message_kind(&self, field: &str, kind: &str) -> Checked {
+        match reprise_plan::is_stream_kind(kind) {
+            true => Ok(()),
+            false => named(field, kind, &self.catalog.message_kinds),
+        }
+    }
+
     fn pick(&self, prefix: &str, pick: &Pick) -> Checked {
         chance(format_args!("{prefix}per_million"), pick.per_million)?;
         if let Some(kind) = &pick.kind {
-            named(format_args!("{prefix}kind"), kind, &self.catalog.message_kinds)?;
+            self.message_kind(&format!("{prefix}kind"), kind)?;
         }
         pick.to.iter().try_for_each(|to| self.target(&format!("{prefix}to"), to))
     }

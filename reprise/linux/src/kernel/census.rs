@@ -4,6 +4,7 @@
 //! Those log each access to memory outside the stack. A stall anywhere else has the same effect as one
 //! before the next such access.
 
+use super::shared_sites::{Numbering, SharedSites};
 use super::site_stalls::is_io_call;
 use super::stacks::is_runtime;
 use super::{Kernel, Running, machine};
@@ -24,6 +25,7 @@ const CALL_FRAMES: usize = 16;
 #[derive(Default)]
 pub(super) struct Census {
     accesses: u64,
+    shared: Option<SharedSites>,
     /// For each site: the latest period in which it was visited, and in how many it has been.
     periods: FxHashMap<u64, (u64, u32)>,
     /// Some of the instructions that have been visited, each with the period. They are quicker to look up.
@@ -71,23 +73,36 @@ impl Running<'_> {
         let (left, period) = (self.arena.processor.room_in_log(), self.clock.monotonic / PERIOD);
         self.census.accesses += room - left;
         self.scheduler.steps += room - left;
-        self.census.recent.resize(RECENT_SITES, (0, 0));
-        for place in left + 1..=room {
-            let site = self.arena.processor.logged(place).site;
-            let recent = &mut self.census.recent[site as usize % RECENT_SITES];
-            if std::mem::replace(recent, (site, period)) != (site, period)
-                && let Some(is_steady) = self.census.count(site, period)
-                && let Some(module) = self.kernel.memory().module_at(site)
-            {
-                let (file, address) = (&module.executable, site - module.base);
-                let key = xxh3_64_with_seed(file.name.as_bytes(), address);
-                let name = || {
-                    let name = file.has_function_at(address).then(|| file.site_name(address));
-                    name.filter(|name| !is_runtime(&file.name, name))
-                };
-                let visit = Visit { key, is_steady, is_atomic: file.is_atomic(address) };
-                machine(self.host).visited_site(visit, &name);
+        let Kernel { census, arena, processes, current_process, threads, current, .. } =
+            self.kernel;
+        census.recent.resize(RECENT_SITES, (0, 0));
+        let (numbering, thread) =
+            (Numbering::of(&processes[*current_process]), threads[*current].ordinal);
+        let mut news = Vec::new();
+        for access in (left + 1..=room).rev().map(|place| arena.processor.logged(place)) {
+            census.shared.get_or_insert_with(SharedSites::new).learn(access, thread, &numbering);
+            let recent = &mut census.recent[access.site as usize % RECENT_SITES];
+            if std::mem::replace(recent, (access.site, period)) != (access.site, period) {
+                news.extend(
+                    census
+                        .count(access.site, period)
+                        .map(|is_steady| (access.site, is_steady, false)),
+                );
             }
+        }
+        let shared = census.shared.iter_mut().flat_map(|shared| shared.news.drain(..));
+        for (site, is_steady, is_shared) in
+            news.into_iter().chain(shared.map(|(site, _)| (site, false, true)))
+        {
+            let Some(module) = processes[*current_process].memory.module_at(site) else { continue };
+            let (file, address) = (&module.executable, site - module.base);
+            let key = xxh3_64_with_seed(file.name.as_bytes(), address);
+            let name = || {
+                let name = file.has_function_at(address).then(|| file.site_name(address));
+                name.filter(|name| !is_runtime(&file.name, name))
+            };
+            let visit = Visit { key, is_steady, is_shared, is_atomic: file.is_atomic(address) };
+            machine(self.host).visited_site(visit, &name);
         }
     }
 
@@ -100,7 +115,8 @@ impl Running<'_> {
         let key = xxh3_64(&stack.to_le_bytes());
         if let Some(is_steady) = self.census.count(key, period) {
             let name = || Some(format!("{}#{stack:08x}", call.name()));
-            self.machine().visited_site(Visit { key, is_steady, is_atomic: false }, &name);
+            self.machine()
+                .visited_site(Visit { key, is_steady, is_atomic: false, is_shared: false }, &name);
         }
     }
 }

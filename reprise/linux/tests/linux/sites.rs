@@ -85,7 +85,7 @@ impl reprise::Watcher for Census {
     }
 
     fn visited(&mut self, visit: Visit, name: &dyn Fn() -> Option<String>) {
-        self.0.extend(name().map(|name| (name, visit.is_steady)));
+        name().into_iter().for_each(|name| *self.0.entry(name).or_default() |= visit.is_steady);
     }
 }
 

@@ -8,6 +8,7 @@ mod exceptions;
 mod excuses;
 pub mod exits;
 pub mod flushing;
+pub mod guidance;
 pub mod keys;
 pub mod liveness;
 mod logged;

@@ -16,6 +16,7 @@ mod rewritings;
 mod roles;
 mod roots;
 mod sparse;
+pub mod suggestions;
 mod survey;
 mod test_commands;
 pub mod trial;
@@ -146,6 +147,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     contents.roots.common.add_named_libraries();
     contents.roots.common.add_listed(&findings.sought.listed);
     contents.roots.common.note_what_is_left_out();
+    findings.suggestions.iter().for_each(|suggestion| eprintln!("tip: {suggestion}"));
     let mut bundle = bundle(&description, &mut contents, &findings.loaded, rewritings)?;
     let mut unused = BTreeSet::from_iter(hooks::unused_hooks(&description, &bundle.blobs));
     unused.extend(description.unused.into_iter().chain(description.trial.unused));

@@ -62,6 +62,8 @@ pub fn untried_commands(description: &Description) -> Vec<Machine> {
 pub struct Findings {
     pub seen: Trial,
     pub sought: Sought,
+    /// What the description might add, to find more.
+    pub suggestions: Vec<String>,
     /// The name and the hash of each executable or library that was loaded, but not expected.
     pub loaded: Vec<(String, u128)>,
 }
@@ -210,9 +212,10 @@ fn check(outcome: Outcome) -> Result<(), PackError> {
 
 fn print_seen() {
     let seen = SEEN.lock().expect("the run is over").take().expect("this is a trial");
+    let suggestions = seen.log.suggestions(&loaded().description);
     let code = loaded().image.unexpected_code().into_iter();
     let loaded = code.map(|(name, bytes)| (name, xxh3_128(bytes)));
-    let mut findings = Findings { seen, sought: sought(), loaded: loaded.collect() };
+    let mut findings = Findings { seen, suggestions, sought: sought(), loaded: loaded.collect() };
     findings.loaded.sort();
     println!("{}", serde_json::to_string(&findings).expect("it is plain data"));
 }

@@ -151,6 +151,7 @@ impl Programs {
                     self.read_assertion(world, node, (*process, *writer), text, *is_whole)
                 }
                 Some(Report::Line { text, process, origin, .. }) => {
+                    trial::note(|trial| trial.log.add(node, text));
                     self.read_line(world, node, *process, text, *origin)
                 }
                 Some(Report::Exited { code: 0, .. })
@@ -238,6 +239,7 @@ impl Programs {
         is_whole: bool,
     ) -> Result<(), Violation> {
         trial::note_sdk_line(node, process, text);
+        crate::checks::guidance::read(world, text);
         if let Some(unused) = assertions::unknown_record(text)
             && !unused.is_among(&loaded().description.may_not_reach)
         {

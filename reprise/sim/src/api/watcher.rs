@@ -89,6 +89,10 @@ pub trait Watcher {
     /// and when they are seen to [contest](reprise_host::Scheduling::found_shared_site) it.
     fn shared(&mut self, _node: NodeId, _site: &str, _is_contested: bool) {}
 
+    /// Called when bytes of this [kind](reprise_plan::is_stream_kind) have gone from one node to another
+    /// over TCP, with when they were sent and when they arrived.
+    fn streamed(&mut self, _ends: [NodeId; 2], _kind: &str, _times: [Span; 2]) {}
+
     /// Whether to call [`Watcher::visited`] in this event of this machine, which makes it much slower.
     fn wants_visits(&self, _machine: NodeId) -> bool {
         false

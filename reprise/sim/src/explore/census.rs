@@ -13,8 +13,6 @@ use std::rc::Rc;
 
 /// It bounds the memory.
 const SITES_MAX: usize = 200_000;
-/// The least tried of this many groups is taken.
-const DRAWS: usize = 3;
 
 /// A site as one run showed it.
 struct Visited {
@@ -39,6 +37,7 @@ impl Visits {
         });
         if let Some(place) = *place {
             self.sites[place].visit.is_steady |= visit.is_steady;
+            self.sites[place].visit.is_shared |= visit.is_shared;
         }
     }
 }
@@ -46,37 +45,28 @@ impl Visits {
 /// A site, and when it was first reached.
 pub(super) type Reached = (String, Span);
 
-/// The sites of one function, or one I/O call from one stack.
+/// Sites of one sort.
 #[derive(Default)]
-struct Group {
+struct Pool {
     sites: Vec<Reached>,
-    tries: u64,
+    /// The places in `sites` of those of each function.
+    groups: Vec<Vec<usize>>,
+    by_function: BTreeMap<String, usize>,
 }
 
-/// Groups take turns, so that a long function gets no more stalls than a short one.
-#[derive(Default)]
-struct Groups {
-    all: Vec<Group>,
-    by_name: BTreeMap<String, usize>,
-}
-
-impl Groups {
-    fn add(&mut self, group: &str, site: Reached) {
-        let place = *self.by_name.entry(group.into()).or_insert_with(|| {
-            // A newcomer would otherwise take every turn until it had caught up.
-            let tries = self.all.last().map_or(0, |last| last.tries);
-            self.all.push(Group { tries, sites: Vec::new() });
-            self.all.len() - 1
-        });
-        self.all[place].sites.push(site);
+impl Pool {
+    fn add(&mut self, function: &str, site: Reached) {
+        let group = *self.by_function.entry(function.into()).or_insert(self.groups.len());
+        self.groups.resize(self.by_function.len(), Vec::new());
+        self.groups[group].push(self.sites.len());
+        self.sites.push(site);
     }
 
-    fn pick(&mut self, rng: &mut Rng) -> Option<Reached> {
-        let drawn = (0..DRAWS).map(|_| rng.below(self.all.len() as u64) as usize);
-        let place = drawn.min_by_key(|&place| self.all.get(place).map(|group| group.tries))?;
-        let group = self.all.get_mut(place)?;
-        group.tries += 1;
-        rng.pick(&group.sites).cloned()
+    /// A short function may lie wholly within the window of a race, and a long one may hold it. So
+    /// half of the picks treat all functions alike, and half all sites.
+    fn pick(&self, rng: &mut Rng) -> Option<&Reached> {
+        let group = rng.pick(&self.groups)?;
+        if rng.percent(50) { rng.pick(&self.sites) } else { self.sites.get(*rng.pick(group)?) }
     }
 }
 
@@ -84,34 +74,40 @@ impl Groups {
 #[derive(Default)]
 pub(super) struct Sites {
     /// Threads that share data under locks can affect each other only at these.
-    atomic: Groups,
-    calls: Groups,
-    others: Groups,
+    atomic: Pool,
+    /// Those that share data without locks can at these.
+    shared: Pool,
+    calls: Pool,
+    /// A stall at one of these stands for one at a lock in a library, say.
+    others: Pool,
 }
 
 impl Sites {
     fn add(&mut self, Visited { name, first_at, visit }: Visited) {
-        let (sort, group) = match StallSite::parse(&name) {
+        let (pool, function) = match StallSite::parse(&name) {
             Some(StallSite::Instruction(function, _)) if visit.is_atomic => {
                 (&mut self.atomic, function)
+            }
+            Some(StallSite::Instruction(function, _)) if visit.is_shared => {
+                (&mut self.shared, function)
             }
             Some(StallSite::Instruction(function, _)) => (&mut self.others, function),
             _ => (&mut self.calls, &*name),
         };
-        sort.add(group, (name.clone(), first_at));
+        pool.add(function, (name.clone(), first_at));
     }
 
-    pub fn pick(&mut self, rng: &mut Rng) -> Option<Reached> {
-        let Sites { atomic, calls, others } = self;
-        // A sort with few groups has soon had all that it needs.
-        let weights = [(4, &*atomic), (2, &*calls), (1, &*others)];
-        let [of_atomic, of_calls, of_others] =
-            weights.map(|(weight, sort)| weight * (sort.all.len() as u64).isqrt());
-        match rng.below(of_atomic + of_calls + of_others) {
-            ticket if ticket < of_atomic => atomic.pick(rng),
-            ticket if ticket < of_atomic + of_calls => calls.pick(rng),
-            _ => others.pick(rng),
-        }
+    pub fn pick(&self, rng: &mut Rng) -> Option<Reached> {
+        // A pool with few functions has soon had all that it needs.
+        let pools = [(8, &self.atomic), (4, &self.shared), (2, &self.calls), (1, &self.others)];
+        let pools = pools.map(|(weight, pool)| (weight * (pool.groups.len() as u64).isqrt(), pool));
+        let mut ticket = rng.below(pools.iter().map(|(weight, _)| weight).sum());
+        let mut drawn = pools.iter().filter(|(weight, _)| {
+            let is_drawn = ticket < *weight;
+            ticket = ticket.wrapping_sub(*weight);
+            is_drawn
+        });
+        drawn.next()?.1.pick(rng).cloned()
     }
 }
 
@@ -134,11 +130,15 @@ impl Census {
         self.known.is_empty()
     }
 
-    pub fn add(&mut self, plan: &Rc<Plan>, visits: Visits) {
+    pub fn add(&mut self, plan: Option<&Plan>, visits: Visits) {
         let (mut count, mut occasional) = (0, Sites::default());
         for site in visits.sites.into_iter().take(SITES_MAX.saturating_sub(self.known.len())) {
             let Visit { key, is_steady, .. } = site.visit;
-            if self.known.contains(&(key, true)) || !self.known.insert((key, is_steady)) {
+            let is_of_use = is_steady || plan.is_some();
+            if !is_of_use
+                || self.known.contains(&(key, true))
+                || !self.known.insert((key, is_steady))
+            {
                 continue;
             } else if is_steady {
                 self.steady.add(site);
@@ -147,12 +147,13 @@ impl Census {
                 occasional.add(site);
             }
         }
-        self.occasional.extend((count > 0).then(|| (plan.clone(), count, occasional)));
+        let plan = plan.filter(|_| count > 0);
+        self.occasional.extend(plan.map(|plan| (Rc::new(plan.clone()), count, occasional)));
     }
 
     /// A plan with the occasional sites that it reached first. The more of those, the likelier it is.
-    pub fn occasion(&mut self, rng: &mut Rng) -> Option<(Rc<Plan>, &mut Sites)> {
-        let all = self.occasional.iter_mut();
+    pub fn occasion(&self, rng: &mut Rng) -> Option<(Rc<Plan>, &Sites)> {
+        let all = self.occasional.iter();
         let drawn = all.map(|occasion| (rng.next_u64() / occasion.1.isqrt(), occasion));
         drawn.min_by_key(|(draw, _)| *draw).map(|(_, (plan, _, sites))| (plan.clone(), sites))
     }

@@ -172,7 +172,11 @@ impl Strategy {
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         extractor.list_visits(std::mem::take(&mut self.features.census.is_due));
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
-        let (cost, seen) = (extractor.cost(), extractor.finish());
+        let (cost, mut seen) = (extractor.cost(), extractor.finish());
+        if let Some(visits) = seen.visits.take() {
+            // A census is too dear to waste, but a plan that fails is not worth going back to.
+            self.features.census.add(outcome.violation.is_none().then_some(plan), visits);
+        }
         if let Some(turn) = candidate.turn {
             self.charge(turn, cost / turn.shared_by);
             let earlier = self.runs.min(31);
@@ -196,7 +200,6 @@ impl Strategy {
         }
         self.features.cues.add(seen.cues);
         self.features.sites.add(seen.sites);
-        seen.visits.into_iter().for_each(|visits| self.features.census.add(&plan, visits));
         self.features.settled = seen.settled;
         let new = self.features.add(&plan, seen.hits, &mut self.rng);
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {

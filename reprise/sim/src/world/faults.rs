@@ -52,7 +52,9 @@ impl<'a> FaultState<'a> {
         };
         let family = if kills_in_place(&fault.action) { "crash" } else { &kind };
         let message_kind = fault.action.pick().and_then(|pick| {
-            catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
+            // No message has the number that a stream's kind gets.
+            let (kind, known) = (pick.kind.as_ref()?, &catalog.message_kinds);
+            Some(known.iter().position(|name| name == kind).unwrap_or(known.len()))
         });
         let on_probe = fault.on.as_ref().filter(|trigger| !trigger.probe.is_empty());
         FaultState {

@@ -2,12 +2,15 @@
 
 use super::targets::mentions_role;
 use super::{Due, NodeSet, World};
+use crate::digest::hash_bytes;
 use reprise_host::NodeId;
-use reprise_plan::{Action, Fault, Happening, Plan};
+use reprise_plan::{Action, Fault, Happening, Plan, is_stream_kind};
 
 pub(crate) struct RoleWatch {
     /// Asking for roles after every handler costs time, so it is done only if the plan needs it.
     pub is_needed: bool,
+    /// Whether a fault names a kind of message on a stream, so that those must be told apart.
+    pub names_stream_kinds: bool,
     /// A bit for each role that each node had after its last handler.
     held: [u32; 16],
     /// The faults that wait, in order of time.
@@ -21,6 +24,9 @@ enum Cue {
     Sent(u16),
     Incoming(u16),
     After(Happening),
+    /// A kind on a stream, by the hash of its name.
+    SentOnStream(u64),
+    IncomingOnStream(u64),
 }
 
 impl RoleWatch {
@@ -30,7 +36,8 @@ impl RoleWatch {
         };
         let is_needed =
             plan.faults.iter().any(follows_roles) || plan.workload.read_after_write.is_some();
-        RoleWatch { is_needed, held: [0; 16], waiting: Vec::new() }
+        let names_stream_kinds = plan.faults.iter().flat_map(Fault::stream_kinds).next().is_some();
+        RoleWatch { is_needed, names_stream_kinds, held: [0; 16], waiting: Vec::new() }
     }
 }
 
@@ -41,9 +48,16 @@ impl World<'_> {
             names.iter().position(|&known| Some(known) == name.as_deref()).map(|it| it as u16)
         };
         let role = place(spec.roles, &on.role).and_then(|bit| 1u32.checked_shl(bit.into()));
+        let on_stream = |kind: &Option<String>| {
+            kind.as_ref()
+                .filter(|kind| is_stream_kind(kind))
+                .map(|kind| hash_bytes(kind.as_bytes()))
+        };
         let cue = (role.map(Cue::Role))
             .or(place(spec.message_kinds, &on.sent).map(Cue::Sent))
             .or(place(spec.message_kinds, &on.incoming).map(Cue::Incoming))
+            .or(on_stream(&on.sent).map(Cue::SentOnStream))
+            .or(on_stream(&on.incoming).map(Cue::IncomingOnStream))
             .or(on.after.map(Cue::After));
         self.roles.waiting.extend(cue.map(|cue| (fault, cue)));
     }
@@ -70,6 +84,15 @@ impl World<'_> {
         if !self.roles.waiting.is_empty() && from.max(to).0 < self.node_count {
             self.set_off(from, self.now, |cue| cue == Cue::Sent(kind));
             self.set_off(to, self.now, |cue| cue == Cue::Incoming(kind));
+        }
+    }
+
+    /// The same for bytes that a node sends on a stream at `at`. Faults on links meet them as they arrive.
+    pub(super) fn note_stream_message(&mut self, from: NodeId, to: NodeId, kind: &str, at: u64) {
+        if !self.roles.waiting.is_empty() && from.max(to).0 < self.node_count {
+            let kind = hash_bytes(kind.as_bytes());
+            self.set_off(from, at, |cue| cue == Cue::SentOnStream(kind));
+            self.set_off(to, at, |cue| cue == Cue::IncomingOnStream(kind));
         }
     }
 

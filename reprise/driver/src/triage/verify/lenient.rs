@@ -86,7 +86,7 @@ impl Lenient<'_> {
     /// A change that adds as many names as it removes is taken to have renamed them.
     fn adapt(&self, name: &mut String, sort: Names) -> bool {
         let (base, head) = (sort(self.0.base.catalog()), sort(self.0.head.catalog()));
-        if base.contains(&&*name) {
+        if base.contains(&&*name) || reprise_plan::is_stream_kind(name) {
             return true;
         }
         let removed = Vec::from_iter(base.iter().filter(|it| !head.contains(it)));

@@ -47,32 +47,33 @@ impl Comparison<'_> {
     /// What the old build put to the test in showing the bug, and the new one does not.
     pub(super) fn unchecked_property(&self) -> Option<String> {
         let check = self.removed_check().or_else(|| self.unreached_check());
-        check.or_else(|| self.withheld_fault()).or_else(|| self.unreached_site())
+        check.or_else(|| self.withheld_fault()).or_else(|| self.lost_aim())
     }
 
-    /// A site at which many catches stalled a thread, and no run of the new build does. An edit may have
-    /// only renamed its function.
-    fn unreached_site(&self) -> Option<String> {
-        fn stalled<'a>(plan: &'a Plan, side: &Option<Observed>) -> BTreeSet<&'a String> {
+    /// A site or a stream's kind of message at which many catches had a fault strike, and no run of the
+    /// new build does. An edit may have only renamed it.
+    fn lost_aim(&self) -> Option<String> {
+        fn struck<'a>(plan: &'a Plan, side: &Option<Observed>) -> BTreeSet<&'a String> {
             let outcome = side.as_ref().and_then(|side| side.run.outcome.as_ref());
             let faults = plan.faults.iter().zip(outcome.into_iter().flat_map(|run| &run.faults));
-            let sites = faults.filter_map(|(fault, effect)| match &fault.action {
-                Action::SiteStall(site) if effect.count > 0 => Some(site),
-                _ => None,
+            let aims = faults.filter(|(_, effect)| effect.count > 0).flat_map(|(fault, _)| {
+                let site =
+                    if let Action::SiteStall(site) = &fault.action { Some(site) } else { None };
+                fault.stream_kinds().chain(site)
             });
-            sites.collect()
+            aims.collect()
         }
         let mut catches = BTreeMap::<&String, usize>::new();
         for trial in self.trials.iter().filter(|trial| trial.is_catch()) {
-            stalled(&trial.plan, &trial.before)
+            struck(&trial.plan, &trial.before)
                 .into_iter()
                 .for_each(|site| *catches.entry(site).or_default() += 1);
         }
-        for site in self.trials.iter().flat_map(|trial| stalled(&trial.plan, &trial.after)) {
+        for site in self.trials.iter().flat_map(|trial| struck(&trial.plan, &trial.after)) {
             catches.remove(site);
         }
         let (site, _) = catches.into_iter().find(|&(_, count)| count >= CATCHES_NEEDED / 2)?;
-        Some(format!("a stall at `{site}`, which no run reaches"))
+        Some(format!("a fault at `{site}`, which no run reaches"))
     }
 
     /// The broken assertion, if it has to be reached and no run of the new build does so.

@@ -11,6 +11,7 @@ use crate::profile::Signal;
 use crate::{Answer, Condition, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, FaultKind, NodeId, Plan, Span, Violation};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::borrow::Cow;
 
 /// The senders of this many events are remembered. It bounds the memory.
 const EVENTS_MAX: u64 = 1 << 17;
@@ -172,16 +173,20 @@ impl<'a> Extractor<'a> {
         self.hit(Signal::Sequences, mix(before, what));
     }
 
-    /// Returns whether the marker counts, which it does if its node has not had it lately.
-    fn mark(&mut self, marker: u64) -> bool {
+    /// How often the marker has counted, if it does now. It does if its node has not had it lately.
+    fn count_marker(&mut self, marker: u64) -> Option<u32> {
         let (now, idle_gap) = (self.present.at, self.idle_gap);
         let (counts_from, count) = self.node().markers.entry(marker).or_default();
-        if std::mem::replace(counts_from, now + idle_gap) > now {
-            return false;
-        }
+        (std::mem::replace(counts_from, now + idle_gap) <= now).then_some(())?;
         *count += 1;
+        Some(*count)
+    }
+
+    /// Returns whether the marker counts.
+    fn mark(&mut self, marker: u64) -> bool {
+        let (Some(count), now) = (self.count_marker(marker), self.present.at) else { return false };
         // The first and the second occurrence of a marker on a node are different features.
-        if let count @ ..=2 = *count {
+        if count <= 2 {
             self.hit(Signal::Probes, mix(marker, count.into()));
         }
         if self.is_rehearsal && self.is_serving && now < self.calm_at {
@@ -202,6 +207,25 @@ impl<'a> Extractor<'a> {
         }
     }
 
+    /// A kind of message is another feature for each pair of roles.
+    fn hit_message(
+        &mut self,
+        from: NodeId,
+        hash: u64,
+        sent_at: Span,
+        kind: impl FnOnce() -> Cow<'static, str>,
+    ) {
+        let sender = self.present.conditions[from.index()].roles;
+        let feature = mix(hash, u64::from(sender) << 32 | u64::from(self.condition().roles));
+        if !self.listed.contains(&mix(Signal::Messages as u64, feature)) {
+            self.hit_with(
+                Signal::Messages,
+                feature,
+                Detail::Message { from, kind: kind(), sent_at },
+            );
+        }
+    }
+
     fn receives(&mut self, handler: &Handler) {
         let (sent, kind) = (handler.cause.unwrap_or(handler.number), handler.label);
         let kind_hash = hash_bytes(kind.as_bytes());
@@ -210,15 +234,12 @@ impl<'a> Extractor<'a> {
         let outlived_a_process = sent < self.node().booted;
         let is_stale = outlived_a_process || sent < self.gaps.0;
         if let Some(&(sent_at, from)) = self.history.get(sent as usize) {
-            let sender = self.present.conditions[from.index()].roles;
-            let roles = u64::from(sender) << 32 | u64::from(self.condition().roles);
-            let feature = mix(kind_hash ^ u64::from(is_stale), roles);
-            self.hit_with(Signal::Messages, feature, Detail::Message { from, kind, sent_at });
+            self.hit_message(from, kind_hash ^ u64::from(is_stale), sent_at, || kind.into());
         }
         if is_stale {
             self.mark(mix(kind_hash, outlived_a_process.into()));
         } else if self.mark(kind_hash) && self.catalog.message_kinds.iter().any(|it| it == kind) {
-            self.seen.cues.push(Cue::Message(kind));
+            self.seen.cues.push(Cue::Message(kind.into()));
         }
     }
 
@@ -317,6 +338,18 @@ impl Watcher for Extractor<'_> {
     fn shared(&mut self, node: NodeId, site: &str, is_contested: bool) {
         if self.is_node(node) {
             self.seen.sites.push((site.into(), is_contested));
+        }
+    }
+
+    /// These kinds are guesses, and some are only data, so they are no markers for other features.
+    fn streamed(&mut self, [from, to]: [NodeId; 2], kind: &str, [sent_at, at]: [Span; 2]) {
+        if self.is_node(from) && self.is_node(to) {
+            (self.present.node, self.present.at) = (to, at);
+            let hash = hash_bytes(kind.as_bytes());
+            self.hit_message(from, hash, sent_at, || kind.to_owned().into());
+            if self.count_marker(hash).is_some() {
+                self.seen.cues.push(Cue::Message(kind.to_owned().into()));
+            }
         }
     }
 

@@ -13,6 +13,7 @@ pub(super) use extractor::Extractor;
 use crate::expand::Moment;
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
+use std::borrow::Cow;
 
 /// What a run showed, apart from its outcome.
 #[derive(Default)]
@@ -49,7 +50,7 @@ pub(super) enum Detail {
     /// The moment's node handled this message.
     Message {
         from: NodeId,
-        kind: &'static str,
+        kind: Cow<'static, str>,
         sent_at: Span,
     },
     /// The first two are as in a [`CrashPoint`](reprise_plan::CrashPoint).

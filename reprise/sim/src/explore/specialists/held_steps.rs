@@ -27,7 +27,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         let lasts = mutator.reaction_times(60, 250);
         for _ in 0..mutator.rng.log_uniform(1, 3) {
             let kind = context.features.cues.message(context.rng)?;
-            hold(&mut mutator, kind, &start, lasts)?;
+            hold(&mut mutator, &kind, &start, lasts)?;
         }
         if mutator.rng.percent(LOAD_PERCENT) {
             let until = start.at + mutator.reaction_times(10, 100);

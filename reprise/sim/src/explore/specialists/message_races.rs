@@ -14,11 +14,11 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         true => context.features.rare(Signal::Messages, 4, context.rng)?,
         false => context.features.least_tried(Signal::Messages, 2, context.rng)?,
     };
-    let Detail::Message { from, kind, sent_at } = entry.detail else { return None };
+    let &Detail::Message { from, ref kind, sent_at } = &entry.detail else { return None };
     let (mut mutator, to) = (context.mutate(&entry), entry.moment.node);
     mutator.cut_back(sent_at);
 
-    let kind = context.catalog.message_kinds.iter().find(|known| *known == kind).cloned();
+    let kind = context.nameable(kind);
     let (senders, receivers) = match mutator.rng.below(4) {
         0 => (Target::All, Some(Target::Nodes(vec![to]))),
         1 => (Target::Nodes(vec![from]), None),

@@ -153,6 +153,12 @@ impl<'a> Context<'a> {
         Mutator::new(self.rules.of(parent), self.catalog, Seed(self.rng.next_u64()), Some(parent))
     }
 
+    /// A kind of message, if a plan can name it.
+    pub fn nameable(&self, kind: &str) -> Option<String> {
+        let is_declared = self.catalog.message_kinds.iter().any(|known| known == kind);
+        (is_declared || reprise_plan::is_stream_kind(kind)).then(|| kind.into())
+    }
+
     /// Something that the system does, for a fault to wait for. What happens all the time, such as a
     /// heartbeat, is seldom chosen, and so is what hardly any run reaches.
     pub fn cue(&mut self) -> Option<Trigger> {

@@ -17,9 +17,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let entry = message.flatten().or_else(|| context.rare_feature())?;
     let mut mutator = context.mutate(&entry);
     let (at, on) = match entry.detail {
-        Detail::Message { kind, sent_at, .. } => {
-            let sent = context.catalog.message_kinds.iter().find(|known| *known == kind)?;
-            (sent_at, Trigger { sent: Some(sent.clone()), ..Trigger::default() })
+        Detail::Message { ref kind, sent_at, .. } => {
+            (sent_at, Trigger { sent: Some(context.nameable(kind)?), ..Trigger::default() })
         }
         _ if entry.moment.probe.is_some() => (entry.moment.at, mutator.trigger(entry.moment.probe)?),
         _ => (entry.moment.at, context.cue()?),

@@ -2,7 +2,7 @@
 //!
 //! A stall lets the others finish what they would seldom have time for. A kill then keeps what they
 //! have made durable, though it rests on what the stalled thread has yet to do. The sites come from
-//! the [census](crate::explore::census), and take turns. `journal/stalls-at-sites.md` has the reasons.
+//! the [census](crate::explore::census). `journal/stalls-at-sites.md` has the reasons.
 
 use super::Context;
 use crate::expand::Mutator;

@@ -59,7 +59,8 @@ impl World<'_> {
         }
 
         let length = self.socket(id).in_flight[0].length();
-        match self.obstacle(from, to, luck, sent_at, length) {
+        let kind = self.socket(id).in_flight[0].kind.clone();
+        match self.obstacle(from, to, luck, sent_at, length, kind.as_deref()) {
             Some((fault, Some(until))) => {
                 self.socket(id).in_flight[0].arrives_at = until;
                 self.schedule_first_segment(id);
@@ -79,6 +80,10 @@ impl World<'_> {
             self.socket(id).heard_at = now;
         }
         self.schedule_first_segment(id);
+        if let (Some(kind), Party::Node(from), Party::Node(to)) = (kind, from, to) {
+            let times = [sent_at, now].map(|at| self.plan_time(at));
+            self.recorder.watcher.streamed([from, to], &kind, times);
+        }
         match (to, self.socket(id).peer) {
             (_, Some(peer)) => self.arrive(peer, segment.payload, bytes),
             (Party::Node(node), None) if is_connect => self.answer_connect(id, node, port),
@@ -121,8 +126,8 @@ impl World<'_> {
         if let Payload::Bytes(bytes) = &mut first.payload
             && bytes.len() > length
         {
-            let slice =
-                Segment { payload: Payload::Bytes(bytes.drain(..length).collect()), ..*first };
+            let payload = Payload::Bytes(bytes.drain(..length).collect());
+            let slice = Segment { payload, kind: first.kind.take(), ..*first };
             in_flight.push_front(slice);
         }
         (in_flight[0].arrives_at, in_flight[0].has_queued) = (arrives_at, true);
@@ -138,6 +143,7 @@ impl World<'_> {
         luck: u64,
         sent_at: u64,
         length: usize,
+        kind: Option<&str>,
     ) -> Option<(usize, Option<u64>)> {
         let (from, to) = match (self.as_server(from), self.as_server(to)) {
             (Some(from), Some(to)) if from != to => (from, to),
@@ -149,10 +155,11 @@ impl World<'_> {
         self.faults_on_link(from, to).iter().find_map(|&index| {
             let state = &self.faults[index];
             let mut rng = state.rng_for(luck);
-            // A stream has no kinds of message, so a fault that names one leaves it alone.
             let pick = state.fault.action.pick();
             if pick.is_some_and(|it| {
-                it.kind.is_some() || !it.covers_length(length) || !rng.per_million(it.per_million.0)
+                it.kind.is_some() && it.kind.as_deref() != kind
+                    || !it.covers_length(length)
+                    || !rng.per_million(it.per_million.0)
             }) {
                 return None;
             }

@@ -103,7 +103,7 @@ impl World<'_> {
         if self.is_off(to) {
             return None;
         }
-        let Some((fault, until)) = self.obstacle(from, to, luck, self.now, 0) else {
+        let Some((fault, until)) = self.obstacle(from, to, luck, self.now, 0, None) else {
             return Some(self.now);
         };
         self.took_effect(fault, || "a keepalive probe was held up".into());

@@ -8,12 +8,14 @@
 //! - `calls` has what an end's owner can do.
 //! - `delivery` moves segments, under the network's faults.
 //! - `events` turns a socket into the events that clients and handler nodes expect.
+//! - `kinds` guesses what kind of message some bytes are.
 //! - `keepalive` ends an idle connection whose peer does not answer.
 
 mod calls;
 mod delivery;
 mod events;
 mod keepalive;
+mod kinds;
 
 pub(crate) use delivery::Delivery;
 pub(crate) use events::{PEER_PORT, conn_of, socket_of};
@@ -24,6 +26,7 @@ use crate::Rng;
 use crate::luck::{Draws, Latency, Purpose};
 use reprise_host::{NodeId, Party, SocketError, SocketId, Span};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
 
 /// How much an end may have sent that its peer has not read, unless the system has a setting.
 pub(crate) const DEFAULT_BUFFER_BYTES: u64 = 256 << 10;
@@ -111,6 +114,8 @@ struct Segment {
     /// Its own random bits.
     luck: u64,
     cause: u64,
+    /// That of the message which it begins, if that is between nodes and anything asks for kinds.
+    kind: Option<Rc<str>>,
 }
 
 impl Segment {
@@ -210,11 +215,21 @@ impl World<'_> {
         let (cause, splits) =
             (self.recorder.current(), rng.percent(self.sim_settings.stream_split_percent));
 
+        let mut kind =
+            if let Payload::Bytes(bytes) = &payload { self.note_kind(id, bytes) } else { None };
         let socket = self.socket(id);
         let was_idle = socket.in_flight.is_empty();
         let mut push = |payload, arrives_at| {
-            let segment =
-                Segment { payload, sent_at, arrives_at, losses: 0, has_queued: false, luck, cause };
+            let segment = Segment {
+                payload,
+                sent_at,
+                arrives_at,
+                losses: 0,
+                has_queued: false,
+                luck,
+                cause,
+                kind: kind.take(),
+            };
             socket.in_flight.push_back(segment);
         };
         match payload {
@@ -229,6 +244,17 @@ impl World<'_> {
         if was_idle {
             self.schedule_first_segment(id);
         }
+    }
+
+    /// Takes bytes that a socket is about to send, and gives their kind if that is of use.
+    fn note_kind(&mut self, id: SocketId, bytes: &[u8]) -> Option<Rc<str>> {
+        (self.roles.names_stream_kinds || self.is_sampled()).then_some(())?;
+        let Socket { owner, remote, port, is_accepted, style, .. } = *self.socket(id);
+        let (peer, peer_port) = remote.filter(|_| style == Style::Polled)?;
+        let (from, to) = (self.as_server(owner)?, self.as_server(peer).filter(|_| peer != owner)?);
+        let kind = kinds::kind_of(if is_accepted { port } else { peer_port }, !is_accepted, bytes);
+        self.note_stream_message(from, to, &kind, self.time_of(owner));
+        Some(kind.into())
     }
 
     fn schedule_first_segment(&mut self, id: SocketId) {
