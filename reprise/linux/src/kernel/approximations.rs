@@ -40,11 +40,7 @@ impl Kernel {
             source
                 .copy_from_slice(&lanes[first_lane(instruction.op1_register())..][..source.len()]);
         } else {
-            let address = instruction.virtual_address(1, 0, |register, _, _| match register {
-                Register::FS => Some(registers.fs),
-                _ if register.is_segment_register() => Some(0),
-                _ => registers.by_number().get(register.number()).copied(),
-            });
+            let address = self.address_used_by(&instruction);
             let address = address.filter(|it| !is_packed || it.is_multiple_of(16))?;
             self.memory().read_bytes(address, bytemuck::cast_slice_mut(source)).ok()?;
         }

@@ -15,7 +15,7 @@ use crate::memory::{Handling, SOURCE_BYTES_MAX};
 use crate::sys::PAGE;
 use crate::sys::pages::Access;
 use crate::sys::switch::{Exit, TRAP_FLAG};
-use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, Register};
+use iced_x86::{Decoder, DecoderOptions, Instruction, Mnemonic, OpKind, Register};
 
 const INSTRUCTION_BYTES_MAX: usize = 15;
 /// A step takes as long as many ordinary preemption points.
@@ -28,6 +28,17 @@ impl Kernel {
             .take(INSTRUCTION_BYTES_MAX)
             .map_while(|at| self.memory().read::<u8>(at).ok());
         Decoder::with_ip(64, &Vec::from_iter(bytes), address, DecoderOptions::NONE).decode()
+    }
+
+    /// The memory that an instruction names, if the current thread is about to run it.
+    pub(super) fn address_used_by(&self, instruction: &Instruction) -> Option<u64> {
+        let operand = instruction.op_kinds().position(|kind| kind == OpKind::Memory)?;
+        let registers = &self.threads[self.current].registers;
+        instruction.virtual_address(operand as u32, 0, |register, _, _| match register {
+            Register::FS => Some(registers.fs),
+            _ if register.is_segment_register() => Some(0),
+            _ => registers.by_number().get(register.number()).copied(),
+        })
     }
 
     /// An opcode that lies across two pages is found with whichever of them is searched later.

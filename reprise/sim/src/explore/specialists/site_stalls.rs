@@ -7,11 +7,13 @@
 use super::Context;
 use crate::expand::Mutator;
 use reprise_plan::FaultKind::{Crash, PowerLoss, SiteStall};
-use reprise_plan::{Action, CrashPoint, Happening, Plan, Span, Target, Trigger};
+use reprise_plan::{Action, CrashPoint, Happening, Plan, Span, StallSite, Target, Trigger};
 
 /// Each census waits for this many more plans than the one before did.
 const PLANS_PER_CENSUS: u64 = 6;
 const OCCASIONAL_PERCENT: u32 = 25;
+/// The share of stalls that go where an earlier one saw another thread change what its own was about to use.
+const CONTESTED_PERCENT: u32 = 40;
 const KILLS_PERCENT: u32 = 50;
 /// The share of plans without kills whose stalls come on top of random faults.
 const AMID_FAULTS_PERCENT: u32 = 25;
@@ -38,13 +40,22 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         false => well(mutator),
     };
     let (mut at, end) = (mutator.warm_up() / 2, mutator.reaction_time() * 4);
+    // Many races need a stall of just some length, and a few long ones would take all the time.
+    let scale = mutator.reaction_times(3, 100) / 10;
     while at < end {
-        let (site, _) = context.features.census.steady.pick(context.rng)?;
-        let (lasts, target) = (mutator.reaction_times(1, 100) / 10, some_nodes(&mut mutator));
-        mutator.add(at, lasts, target, Action::SiteStall(site));
-        at += lasts + mutator.reaction_time() / 200;
+        let (lasts, target) = (mutator.share_of(scale, 40, 160), some_nodes(&mut mutator));
+        mutator.add(at, lasts, target, Action::SiteStall(steady_site(context)?));
+        at += lasts.max(mutator.reaction_time() / 200);
     }
     Some(mutator.close(end))
+}
+
+fn steady_site(context: &mut Context<'_>) -> Option<String> {
+    let is_contested = context.rng.percent(CONTESTED_PERCENT);
+    let contested = is_contested.then(|| context.features.sites.contested(context.rng)).flatten();
+    // Generated code has only an address for a name, and no trap can wait in it.
+    let contested = contested.filter(|site| StallSite::parse(site).is_some());
+    contested.or_else(|| Some(context.features.census.steady.pick(context.rng)?.0))
 }
 
 /// A system that serves promptly, with enough keys that a lost write is not soon overwritten.
@@ -72,8 +83,7 @@ fn some_nodes(mutator: &mut Mutator<'_>) -> Target {
 fn kill_at_steady_sites(context: &mut Context<'_>, mut mutator: Mutator<'_>) -> Option<Plan> {
     let (mut at, mut last) = (mutator.warm_up(), Span::ZERO);
     for _ in 0..mutator.rng.between(KILLS_MAX / 2, KILLS_MAX) {
-        let (site, _) = context.features.census.steady.pick(context.rng)?;
-        let node = mutator.any_node();
+        let (site, node) = (steady_site(context)?, mutator.any_node());
         last = at + stall_and_kill(&mut mutator, at, Target::Nodes(vec![node]), site)?;
         at = last + mutator.reaction_times(20, 60);
     }
