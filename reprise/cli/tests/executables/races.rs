@@ -172,6 +172,25 @@ fn a_farms_sandbox_lists_sites_and_stalls_at_them() {
 }
 
 #[test]
+fn a_power_loss_just_as_a_client_is_answered_is_found() {
+    let workdir = compiled("answers.c");
+    let hunt = |arguments: &[&str], status| {
+        let machines = format!(
+            "[[node]]\nprogram = './guest'\nargs = {arguments:?}\nready_check = ['true']\n\
+             [[client]]\nprogram = './guest'\nargs = ['client']\n"
+        );
+        // Its syncs are so short that a power loss at a random time would miss them.
+        let profile = "only_faults = ['power_loss']\nsettings.sync_tail_us.percent = 0\n\
+                       guided.shares = { broken_promises = 100, crash_points = 0, blackouts = 0 }";
+        workdir.write("reprise.toml", &format!("{machines}[profile]\n{profile}"));
+        run(&workdir, status, "hunt --jobs 1 --guided --runs 60 --first --no-shrink")
+    };
+    hunt(&["fixed"], 0);
+    let plan = workdir.read(text(&hunt(&[], 1)["findings"][0]["plan"]));
+    assert!(plan.contains(r#""after": "answer""#), "{plan}");
+}
+
+#[test]
 fn explain_gives_the_line_of_a_stall_however_often_it_is_repeated() {
     let workdir = compiled("plain.c");
     describe(&workdir, &["lost_update", "fixed"]);

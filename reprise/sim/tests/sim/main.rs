@@ -22,6 +22,7 @@ mod reporting;
 mod service;
 mod shortages;
 mod specialists;
+mod streams;
 mod tcp;
 mod ticker;
 mod variants;
