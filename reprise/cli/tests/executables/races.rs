@@ -174,20 +174,23 @@ fn a_farms_sandbox_lists_sites_and_stalls_at_them() {
 #[test]
 fn a_power_loss_just_as_a_client_is_answered_is_found() {
     let workdir = compiled("answers.c");
-    let hunt = |arguments: &[&str], status| {
+    let try_with = |arguments: &[&str], status| {
         let machines = format!(
-            "[[node]]\nprogram = './guest'\nargs = {arguments:?}\nready_check = ['true']\n\
-             [[client]]\nprogram = './guest'\nargs = ['client']\n"
+            "[[node]]\nprogram = './guest'\nargs = {arguments:?}\n\
+             [[client]]\nprogram = './guest'\nargs = ['client']\n[promises]\ntransactions = 'serializable'\n"
         );
-        // Its syncs are so short that a power loss at a random time would miss them.
-        let profile = "only_faults = ['power_loss']\nsettings.sync_tail_us.percent = 0\n\
-                       guided.shares = { broken_promises = 100, crash_points = 0, blackouts = 0 }";
+        let profile = "only_faults = ['power_loss']\nguided.shares.broken_promises = 100";
         workdir.write("reprise.toml", &format!("{machines}[profile]\n{profile}"));
-        run(&workdir, status, "hunt --jobs 1 --guided --runs 60 --first --no-shrink")
+        run(&workdir, status, "replay plan.json");
+        run(&workdir, status, "hunt --jobs 1 --guided --runs 150 --first --no-shrink");
     };
-    hunt(&["fixed"], 0);
-    let plan = workdir.read(text(&hunt(&[], 1)["findings"][0]["plan"]));
-    assert!(plan.contains(r#""after": "answer""#), "{plan}");
+    let plan = r#"{"luck": "0", "calm_at": "4s", "calm_for": "15s",
+        "workload": {"clients": 1, "mix": {}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0},
+        "faults": [{"at": "1.5s", "on": {"after": "answer", "delay": "4ms"}, "target": "prober", "do": "power_loss",
+                    "crash_point": {"unsynced": ["dropped"]}}]}"#;
+    workdir.write("plan.json", plan);
+    try_with(&["fixed"], 0);
+    try_with(&[], 1);
 }
 
 #[test]

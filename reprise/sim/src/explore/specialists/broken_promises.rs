@@ -7,9 +7,11 @@
 use super::Context;
 use crate::expand::Mutator;
 use reprise_plan::FaultKind::{Crash, PowerLoss};
-use reprise_plan::{Action, CrashPoint, Fate, Happening, NodeId, Plan, Span, Target, Trigger};
+use reprise_plan::{CrashPoint, Happening, Plan, Span, Target, Trigger};
 
 const ROUNDS_MAX: u64 = 3;
+const ARRIVAL_MICROS: (u64, u64) = (1_000, 20_000);
+const DROPS_ALL_PERCENT: u32 = 80;
 /// The share of plans that begin where an earlier one showed something rare.
 const AT_RARE_FEATURE_PERCENT: u32 = 25;
 
@@ -39,26 +41,21 @@ fn kill_at_answer(mutator: &mut Mutator<'_>, at: Span) -> Option<Span> {
     let kill = mutator.plain(&[PowerLoss, PowerLoss, PowerLoss, Crash])?;
     let (soon, late) = (mutator.reaction_times(0, 5), mutator.reaction_times(80, 200));
     // The one that answered is the likeliest to have the write, so most often it is the one to stay away.
-    let (minority, _) = mutator.minority_without(NodeId(u8::MAX));
-    let last = match mutator.rng.below(5) {
-        _ if minority.is_empty() => None,
-        0 => None,
-        1 => Some(Target::Nodes(minority)),
-        _ => Some(Target::Prober),
+    let has_others = mutator.nodes().count() > 1;
+    let (own, others) = match mutator.rng.below(5) {
+        _ if !has_others => (soon, soon),
+        0 => (soon, soon),
+        1 => (soon, late),
+        _ => (late, soon),
     };
-    let first = last.clone().map_or(Target::All, |last| Target::AllBut(last.into()));
-    let round = if last.is_some() { late } else { mutator.reaction_times(50, 100) };
-    let on = Trigger { after: Some(Happening::Answer), ..Trigger::default() };
-    for (target, down_for) in [(Some(first), soon), (last, late)] {
-        let Some(target) = target else { continue };
-        // A machine that loses power takes the answer with it, unless that has left.
-        let (on, action) = match target {
-            Target::Prober => (Trigger { delay: mutator.reaction_time() / 200, ..on.clone() }, kill.clone()),
-            _ => (on.clone(), kill.clone()),
-        };
-        let unsynced = if action == Action::PowerLoss { vec![Fate::Dropped] } else { Vec::new() };
-        mutator.add_on(at, Some(on), down_for, target, action);
-        mutator.plan.faults.last_mut()?.crash_point = Some(CrashPoint { unsynced, ..CrashPoint::default() });
+    // A machine that loses power takes its answer with it, unless that has arrived.
+    let arrival = Span::micros(mutator.rng.log_uniform(ARRIVAL_MICROS.0, ARRIVAL_MICROS.1));
+    let kills = [(Target::Prober, arrival, own), (Target::AllBut(Target::Prober.into()), Span::ZERO, others)];
+    for (target, delay, down_for) in kills.into_iter().take(1 + usize::from(has_others)) {
+        let on = Trigger { after: Some(Happening::Answer), delay, ..Trigger::default() };
+        mutator.add_on(at, Some(on), down_for, target, kill.clone());
+        mutator.plan.faults.last_mut()?.crash_point = Some(CrashPoint::default());
+        mutator.drop_unsynced(DROPS_ALL_PERCENT);
     }
-    Some(round + mutator.reaction_times(10, 50))
+    Some(own.max(others) + mutator.reaction_times(30, 80))
 }

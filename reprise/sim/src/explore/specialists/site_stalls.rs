@@ -10,11 +10,11 @@ use reprise_plan::FaultKind::{Crash, PowerLoss, SiteStall};
 use reprise_plan::{Action, CrashPoint, Happening, Plan, Span, StallSite, Target, Trigger};
 
 /// Each census waits for this many more plans than the one before did.
-const PLANS_PER_CENSUS: u64 = 6;
-const OCCASIONAL_PERCENT: u32 = 25;
+const PLANS_PER_CENSUS: u64 = 10;
+const OCCASIONAL_PERCENT: u32 = 20;
 /// The share of stalls that go where an earlier one saw another thread change what its own was about to use.
 const CONTESTED_PERCENT: u32 = 40;
-const KILLS_PERCENT: u32 = 50;
+const KILLS_PERCENT: u32 = 40;
 /// The share of plans without kills whose stalls come on top of random faults.
 const AMID_FAULTS_PERCENT: u32 = 25;
 const KILLS_MAX: u64 = 10;
