@@ -59,7 +59,10 @@ fn a_bug_is_announced_bisected_and_closed_though_its_coordinator_dies(mut cluste
     // These seeds pass on every build, so only the standing hunt can find the bug.
     let passing = (0..).find(|&seed| cluster.workdir.lot(seed) >= 5_000).unwrap();
     let build = |commit: &str, bugs: &[&str]| {
-        format!("hunt {} --branch main --commit {commit}", cluster.workdir.plant(commit, bugs))
+        let line = ["0000000", "ccccccc", "bbbbbbb", "aaaaaaa", "ddddddd"];
+        let parent = line[line.iter().position(|&other| other == commit).unwrap() - 1];
+        let build = cluster.workdir.plant(commit, bugs);
+        format!("hunt {build} --branch main --commit {commit} --parent {parent}")
     };
     let push = |commit, bugs: &[&str]| {
         cluster.detach(&format!("{} --seeds {passing}..{}", &build(commit, bugs)[5..], passing + 1))
@@ -129,6 +132,24 @@ fn look_at_the_dashboard(cluster: &Cluster, id: &str) {
     browser.follow("nav a[href='/trends']");
     assert_eq!((browser.text(".tile strong"), browser.count("svg.chart")), ("1".into(), 3));
     browser.screenshot(PICTURES, "dashboard-trends");
+}
+
+#[test]
+fn a_standing_hunt_keeps_a_sample_of_an_open_bugs_short_runs_and_all_its_seeds() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let build = cluster.workdir.plant("buggy", &[crate::evidence::ALWAYS]);
+    let follow = format!("hunt {build} --branch main --commit aaaaaaa --follow");
+    let name = text(&cluster.json(0, &follow)["campaign"]).to_owned();
+    let client = reprise_farm::api::Client::new(&cluster.url, &cluster.token, None).unwrap();
+    let totals = || client.export(name.parse().unwrap()).unwrap().tally.totals;
+    crate::workdir::wait_until(|| totals().guided.failures_unrecorded > 0);
+    cluster.json(0, "farm unfollow main");
+    crate::workdir::wait_until(|| client.status(name.parse().unwrap()).unwrap().finished);
+    let totals = totals();
+    assert!(totals.guided.failed >= 256);
+    assert_eq!(totals.seeds_failed - totals.guided.failed, totals.seeds_checked);
+    cluster.json(0, "farm audit");
 }
 
 #[test]

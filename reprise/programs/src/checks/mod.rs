@@ -15,6 +15,7 @@ mod logged;
 mod logs;
 mod panics;
 pub mod recovery;
+pub mod replies;
 mod sanitizers;
 pub mod service;
 pub mod steps;
