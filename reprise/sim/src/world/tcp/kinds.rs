@@ -40,7 +40,7 @@ fn without_length(bytes: &[u8]) -> Option<&[u8]> {
     let chunk = || {
         let digits = bytes.iter().take(8).position(|byte| !byte.is_ascii_hexdigit())?;
         let length = usize::from_str_radix(str::from_utf8(&bytes[..digits]).ok()?, 16).ok()?;
-        bytes[digits..].strip_prefix(b"\r\n").filter(|rest| fits(length, rest))
+        bytes[digits..].strip_prefix(b"\r\n")?.get(..length).filter(|chunk| !chunk.is_empty())
     };
     let binary = |width: usize| {
         let (field, rest) = bytes.split_at_checked(width)?;
