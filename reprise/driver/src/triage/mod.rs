@@ -5,6 +5,7 @@
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
+//! - [`compare`] runs the same plans on two builds, and counts their failures.
 //! - [`verify`] runs variations of a plan on the builds before and after a fix, and then
 //!   tries longer faults and whole seeds.
 //! - [`Change`] does the same on a change and its base, to tell which of them has a bug.
@@ -16,6 +17,7 @@
 
 mod allowance;
 mod analyse;
+mod compare;
 mod declared;
 mod difference;
 mod failed_run;
@@ -37,6 +39,7 @@ mod wording;
 
 pub use allowance::Allowance;
 pub use analyse::{ShrunkFailure, analyse};
+pub use compare::{Comparison, Counts, Pair, compare};
 pub use declared::Standing;
 pub use difference::Difference;
 pub use failed_run::{FailureType, probes};
