@@ -5,7 +5,7 @@ use crate::Profile;
 use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::{
     Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification,
-    deleted_check, verify,
+    changed_check, deleted_check, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 
@@ -25,6 +25,8 @@ pub struct FixCheck<'a> {
     pub shown_after: Option<(Plan, Failure)>,
     /// Whether there may be recorded failures that could not even be counted.
     pub has_unread_records: bool,
+    /// Whether the user vouches that the broken check is as strict as it was, though its source differs.
+    pub is_check_trusted: bool,
     /// The most variations to run.
     pub variations: usize,
     /// The fresh seeds to try.
@@ -80,10 +82,14 @@ impl FixCheck<'_> {
         }
         if let (Verdict::Fixed, Some((before, old))) = (seen.verdict, before) {
             let bug = if former.is_some() { former.cloned() } else { old.run(plan)?.failure };
-            let crash = bug.filter(|it| it.kind == FailureKind::Crash);
-            seen.unchecked_property =
-                crash.and_then(|it| deleted_check(&it, &before.sources(), &after.sources()));
-            if seen.unchecked_property.is_some() {
+            if let Some(bug) = bug {
+                let sources = [before, after].map(Build::sources);
+                seen.unchecked_property = deleted_check(&bug, &sources[0], &sources[1]);
+                if seen.unchecked_property.is_none() && !self.is_check_trusted {
+                    seen.changed_check = changed_check(&bug, &sources[0], &sources[1]);
+                }
+            }
+            if seen.unchecked_property.is_some() || seen.changed_check.is_some() {
                 seen.verdict = Verdict::Inconclusive;
             }
         }

@@ -43,6 +43,11 @@ pub struct Args {
     /// finding's recorded failures are all run [default: 1024 to 2048]
     #[arg(long, value_name = "N")]
     seeds: Option<usize>,
+    /// Vouch that the check which failed is as strict as it was, although your edit changes its source
+    // Off because a looser check passes every run just as a fix does. Use it once you have read what
+    // `verify` names as changed. See journal/changed-checks.md.
+    #[arg(long)]
+    trust_check: bool,
     /// If it is fixed, keep a hardened plan in this file or directory, as a regression
     #[arg(long, value_name = "PATH")]
     save: Option<PathBuf>,
@@ -127,6 +132,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         shown_after,
         has_unread_records: evidence.farm_error.is_some()
             || !(cx.bisect || evidence.uncopied.is_empty()),
+        is_check_trusted: args.trust_check,
         variations: args.variations,
         fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
     };
@@ -175,12 +181,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             answer.exit = Exit::Inconclusive;
         }
     }
-    // A check often comes with the code that breaks it.
-    if cx.bisect && seen.lacks_only_a_check() {
-        answer.exit = Exit::Clean;
+    if cx.bisect && (seen.unchecked_property.is_some() || seen.changed_check.is_some()) {
         answer.text += &show::paragraph(
-            "It cannot have this failure, so the bisection counts it as good. If the first bad \
-             commit only adds the check, the cause is older.",
+            "This commit may have the bug without showing it, so the bisection skips it. If git ends \
+             with a list of skipped commits, the bug came at or before the first bad one.",
         );
     }
     answer.json["runs_on_farm"] = runs_on_farm.into();
@@ -287,6 +291,7 @@ fn answer(
         "runs": seen.after.variations + 1 + seen.stretched + seen.seeds,
         "stretched_variations": seen.stretched,
         "seeds": seen.seeds,
+        "changed_check": seen.changed_check,
         "violation": seen.counterexample.as_ref().map(|it| &it.failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
     });
@@ -396,6 +401,16 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
         (None, _) if let Some(property) = &seen.unchecked_property => format!(
             "Nothing fails, but this build no longer checks {property}. Verify the fix apart \
              from the edit that removes or renames that."
+        ),
+        (None, _) if let Some(part) = &seen.changed_check => format!(
+            "Nothing fails, but the edit changes {part}, which is part of the check that failed. \
+             Verify the fix apart from that change, or give --trust-check if the check is as strict \
+             as it was."
+        ),
+        (None, _) if seen.unswept > 0 => format!(
+            "Nothing fails, but the plan's faults wait for a number of calls, and the edit may have \
+             moved the bug to any of {} others. That is too many to try, so verify a shorter plan.",
+            grouped(seen.unswept as u64)
         ),
         (None, _) if seen.was_stopped => {
             "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()

@@ -257,7 +257,7 @@ fn deleting_the_broken_assertion_is_no_fix() {
     assert!(
         workdir.run(&format!("{verify} --build ./unchecked")).text(3).contains("lottery.ready")
     );
-    workdir.json(0, &format!("{verify} --build ./unchecked --bisect --seeds 0 --variations 256"));
+    workdir.json(125, &format!("{verify} --build ./unchecked --bisect --seeds 0 --variations 256"));
     workdir.json(0, &format!("{verify} --build ./fixed"));
 }
 
@@ -290,7 +290,7 @@ fn deleting_the_assert_that_panicked_is_no_fix() {
     executable[start..][..2].copy_from_slice(b"//");
     std::fs::write(workdir.path("unchecked"), executable).unwrap();
     assert!(workdir.run(&format!("{verify} --build ./unchecked")).text(3).contains("`assert!`"));
-    workdir.json(0, &format!("{verify} --build ./unchecked --bisect"));
+    workdir.json(125, &format!("{verify} --build ./unchecked --bisect"));
     workdir.json(0, &format!("{verify} --build ./fixed"));
 }
 

@@ -1,6 +1,6 @@
 //! From a failing seed to a verified fix.
 
-use crate::workdir::{RAFT_REPLIES_EARLY, REPRISE, Running, Workdir, list, number, text};
+use crate::workdir::{CLEAN, RAFT_REPLIES_EARLY, REPRISE, Running, Workdir, list, number, text};
 use serde_json::Value;
 
 fn first_finding(workdir: &Workdir) -> Value {
@@ -57,6 +57,24 @@ fn a_fix_is_verified_against_the_old_build_and_saved_as_a_regression() {
     assert!(number(&fixed["before"]["failed"]) >= 20 && number(&fixed["runs"]) > 100);
     workdir.json(1, &format!("replay regressions/{id}.json --build BUGGY"));
     workdir.json(0, &format!("replay regressions/{id}.json --build CLEAN"));
+}
+
+#[test]
+fn a_looser_check_is_no_fix_unless_the_user_vouches_for_it() {
+    let workdir = Workdir::new();
+    let id = first_finding(&workdir)["id"].take();
+    // A build carries its source.
+    let mut executable = std::fs::read(&*CLEAN).unwrap();
+    let limit = b"ticket < floor";
+    let start = executable.windows(limit.len()).rposition(|bytes| bytes == limit).unwrap();
+    executable[start..][..limit.len()].copy_from_slice(b"ticket+9<floor");
+    workdir.plant("looser", &[]);
+    std::fs::write(workdir.path("looser"), executable).unwrap();
+
+    let verify = format!("verify {} --build ./looser --seeds 0 -j2", text(&id));
+    assert_eq!(workdir.json(3, &verify)["changed_check"], "`check` in tests/testbed/src/system.rs");
+    workdir.json(125, &format!("{verify} --bisect"));
+    workdir.json(0, &format!("{verify} --trust-check"));
 }
 
 #[test]

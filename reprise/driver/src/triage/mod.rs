@@ -54,6 +54,7 @@ pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
 pub use vary::vary;
+pub use verify::changed_check::changed_check;
 pub use verify::deleted_check::deleted_check;
 pub use verify::origin::{Attribution, BugOrigin, Change, Doubt};
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};

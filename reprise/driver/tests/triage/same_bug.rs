@@ -406,15 +406,3 @@ fn a_run_with_no_verdict_is_the_bases_unless_the_change_fails_otherwise_near_its
         );
     }
 }
-
-/// A check of the system's own names no terms, and nor does a function that an `always!` calls.
-#[test]
-#[should_panic(expected = "the reply is as old as before")]
-fn known_issue_a_looser_limit_within_a_check_is_no_fix() {
-    let allowing = |limit: Span| {
-        let age = |plan: &Plan| Span::secs(5) * u64::from(has(plan, Action::Crash));
-        Checks(failing(move |plan| (age(plan) > limit).then(stale)), Some(&["fresh"]))
-    };
-    let seen = compare(&allowing(Span::secs(1)), &allowing(Span::secs(9)), Vec::new());
-    assert_ne!(seen.verdict, Verdict::Fixed, "the reply is as old as before");
-}

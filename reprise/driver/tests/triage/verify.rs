@@ -3,7 +3,7 @@ use reprise_driver::runner::Run;
 use reprise_driver::triage::{
     Difference, Oracle, Seeds, TriageError, Verdict, Verification, shrink, verify,
 };
-use reprise_plan::{Action, Catalog, Fault, Plan, Span};
+use reprise_plan::{Action, Catalog, Fault, Plan, Span, Trigger, Violation};
 
 fn one_lost_message(toy: &Toy) -> Plan {
     shrink(toy, &plan(2, [fault(300, 1, loss(200_000))])).unwrap().plan
@@ -400,5 +400,48 @@ fn the_verdict_does_not_depend_on_the_number_of_jobs() {
             let seen = compare_with_seeds(Some(&before), &after, &plan, seeds.clone());
             assert_eq!((seen.verdict, seen.seeds), (verdict, count), "{jobs}");
         }
+    }
+}
+
+/// A build whose node makes so many `calls` after a probe, and loses a write if it dies in a `window` of one.
+struct Counting {
+    toy: Toy,
+    calls: u32,
+    window: Option<u32>,
+}
+
+impl Oracle for Counting {
+    fn catalog(&self) -> &Catalog {
+        self.toy.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut counts =
+            plan.faults.iter().filter_map(|fault| Some(fault.on.as_ref()?.after_calls));
+        let died_after = counts.find(|&count| count < self.calls);
+        let mut run = self.toy.run(plan)?;
+        run.trace_hash.0 = died_after.map_or(0, |count| u64::from(count) + 1);
+        run.failure = (died_after.is_some() && died_after == self.window)
+            .then(|| Violation::new("durability", "lost", "a write is lost").into());
+        Ok(run)
+    }
+}
+
+#[test]
+fn a_window_that_moves_by_any_number_of_calls_is_no_fix() {
+    let on = Some(Trigger { probe: "checkpoint".into(), after_calls: 400, ..Trigger::default() });
+    let plan = short_plan(vec![Fault { on, ..fault(5, 1, Action::Crash) }]);
+    let before = Counting { toy: Toy::with(&[]), calls: 500, window: Some(400) };
+    for (calls, window, verdict) in [
+        (1_500, Some(1_400), Verdict::NotFixed),
+        (5_000, Some(4_999), Verdict::NotFixed),
+        (500, Some(0), Verdict::NotFixed),
+        (1_500, None, Verdict::Fixed),
+        // No allowance is enough to try all of these.
+        (1 << 30, None, Verdict::Inconclusive),
+    ] {
+        let after = Counting { toy: Toy::with(&[]), calls, window };
+        let seen = verify(Some(&before), &after, &plan, None, 500, fresh(Vec::new())).unwrap();
+        assert_eq!(seen.verdict, verdict, "{window:?} of {calls}");
     }
 }

@@ -4,12 +4,14 @@
 use super::comparison::Trial;
 use crate::runner::Run;
 use crate::triage::vary::{call_counts, renumber};
+use crate::triage::{Oracle, TriageError};
 use reprise_plan::{Action, CrashPoint, Fault, NodeId, Plan, Span, Target};
 use std::ops::Range;
 
 /// How far each pass of [`near_catches`] moves a count. Small moves are the likeliest, and get most tries.
-const NEAR_REACHES: [u32; 2] = [8, 32];
-const FAR_REACHES: [u32; 6] = [64, 32, 64, 128, 64, 256];
+const REACHES: [u32; 6] = [8, 16, 32, 64, 128, 256];
+/// The calls that an edit adds take time, and a shrunk plan has none to spare before its calm.
+const TIME_FOR_ADDED_CALLS: Span = Span::secs(1);
 /// How long before a kill its handler may have begun, in milliseconds.
 const LEADS: [u64; 4] = [0, 4, 32, 256];
 /// How many crash points are tried from each such beginning.
@@ -89,23 +91,63 @@ pub(super) fn with_fault(plan: &Plan, index: usize, fault: Fault) -> Plan {
 /// it was until it meets the edit.
 pub(super) fn near_catches(trials: &[Trial]) -> impl Iterator<Item = Plan> {
     let catches = || trials.iter().filter(|it| it.is_catch());
-    let shifted = move |reaches: &[u32]| {
-        let groups = groups_of_counts(&trials[0].plan);
-        let mut places = Vec::new();
-        for &reach in reaches {
-            for (which, most) in &groups {
-                let shifts = (-(reach.min(*most) as i32)..0).rev().chain(1..=reach as i32);
-                places.extend(shifts.map(|more| Place::Calls(which.clone(), more)));
-            }
+    let groups = groups_of_counts(&trials[0].plan);
+    let mut places = Vec::new();
+    for reach in REACHES {
+        for (which, most) in &groups {
+            let shifts = (-(reach.min(*most) as i32)..0).rev().chain(1..=reach as i32);
+            places.extend(shifts.map(|more| Place::Calls(which.clone(), more)));
         }
-        let catches = catches().cycle().skip(reaches.len());
-        places.into_iter().zip(catches).map(|(place, catch)| place.aim(catch.plan.clone()))
-    };
+    }
+    let shifted = places.into_iter().zip(catches().cycle());
     let recounted = catches().take(1).flat_map(|Trial { plan, before, .. }| {
         (0..plan.faults.len()).flat_map(move |index| {
             let kills = before.iter().flat_map(move |old| at_crash_points(plan, index, &old.run));
             kills.map(move |kill| with_fault(plan, index, kill))
         })
     });
-    shifted(&NEAR_REACHES).chain(recounted).chain(shifted(&FAR_REACHES))
+    recounted.chain(shifted.map(|(place, catch)| place.aim(catch.plan.clone())))
+}
+
+/// One plan, with its faults aimed at every count of calls that a build's nodes get to in its run.
+pub(super) struct Sweep {
+    plan: Plan,
+    /// Each group of counts, and what may be added to it.
+    shifts: Vec<(Range<usize>, Range<i32>)>,
+    /// About what all its runs take.
+    pub events: u64,
+}
+
+impl Sweep {
+    pub fn of(build: &dyn Oracle, plan: &Plan) -> Result<Sweep, TriageError> {
+        let plan = Plan { calm_at: plan.calm_at + TIME_FOR_ADDED_CALLS, ..plan.clone() };
+        let (mut shifts, mut events) = (Vec::new(), 0);
+        for (which, most) in groups_of_counts(&plan) {
+            let run = |more| build.run(&Place::Calls(which.clone(), more).aim(plan.clone()));
+            // Once a count is more than its node gets to, every run is the one without that fault.
+            let never = run(i32::MAX)?;
+            let (mut reached, mut beyond) = (0, i32::MAX);
+            while reached + 1 < beyond {
+                let more = reached.midpoint(beyond).min(reached.saturating_mul(2).max(1));
+                match run(more)?.trace_hash == never.trace_hash {
+                    true => beyond = more,
+                    false => reached = more,
+                }
+            }
+            let range = -i32::try_from(most).unwrap_or(i32::MAX)..beyond;
+            events += never.events.saturating_mul(range.len() as u64);
+            shifts.push((which, range));
+        }
+        Ok(Sweep { plan, shifts, events })
+    }
+
+    pub fn len(&self) -> usize {
+        self.shifts.iter().map(|(_, range)| range.len()).sum()
+    }
+
+    pub fn plans(&self) -> impl Iterator<Item = Plan> {
+        self.shifts.iter().flat_map(|(which, range)| {
+            range.clone().map(|more| Place::Calls(which.clone(), more).aim(self.plan.clone()))
+        })
+    }
 }

@@ -9,7 +9,7 @@ use reprise_plan::{Failure, FailureKind};
 use std::collections::BTreeMap;
 
 /// A build's source files, by name.
-type Sources = BTreeMap<String, String>;
+pub(super) type Sources = BTreeMap<String, String>;
 
 /// The check of the `old` sources that failed, such as "the `assert!` at src/log.rs:7", if the `new` lack it.
 pub fn deleted_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<String> {
@@ -35,7 +35,7 @@ pub fn deleted_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<
     (!is_kept).then(|| format!("the `{}!` at {file}:{line}", check.name.text))
 }
 
-fn place_of_panic(failure: &Failure) -> Option<(&str, u32)> {
+pub(super) fn place_of_panic(failure: &Failure) -> Option<(&str, u32)> {
     let summary = Some(&failure.summary).filter(|_| failure.kind == FailureKind::Crash)?;
     let (file, line) = summary.strip_prefix("A panic at ")?.split_once(", ")?.0.rsplit_once(':')?;
     Some((file.trim_start_matches("./"), line.parse().ok()?))

@@ -11,7 +11,7 @@
 //!
 //! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
 
-use super::aims::near_catches;
+use super::aims::{Sweep, near_catches};
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
 use super::queue::{Queue, run_ahead};
@@ -36,6 +36,8 @@ const ROUND: usize = 32;
 const JOBS_PER_ROUND: usize = 4;
 /// The simulated events that each source of plans may use, apart from the recorded failures.
 const EVENTS_MAX: u64 = 20_000_000;
+/// The most that a sweep of all counts of calls may use. These take about seven core-minutes.
+const SWEEP_EVENTS_MAX: u64 = 600_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
 const SHRINKS_MAX: usize = 6;
@@ -118,6 +120,42 @@ impl<'a> ExtendedSearch<'a> {
         }
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
+        if self.seen.verdict == Verdict::Fixed {
+            self.sweep()?;
+        }
+        Ok(())
+    }
+
+    /// Aims the faults at every count of calls, since an edit may move a window by any number of them.
+    fn sweep(&mut self) -> Result<(), TriageError> {
+        let Comparison { before, after, trials, .. } = self.comparison;
+        let catch = trials.iter().find(|trial| trial.is_catch()).expect("a fix has catches");
+        let mut sweep = Sweep::of(*after, &catch.plan)?;
+        if sweep.events > EVENTS_MAX {
+            match shrink(before.expect("there are catches"), &catch.plan) {
+                Err(TriageError::Passes | TriageError::Nondeterministic) => {}
+                shrunk => {
+                    let shorter = Sweep::of(*after, &shrunk?.plan)?;
+                    sweep = std::cmp::min_by_key(sweep, shorter, |sweep| sweep.events);
+                }
+            }
+        }
+        if sweep.events > SWEEP_EVENTS_MAX {
+            self.seen.verdict = Verdict::Inconclusive;
+            self.seen.unswept = sweep.len();
+            return Ok(());
+        }
+        let mut plans = sweep.plans().peekable();
+        self.shrinks_left = SHRINKS_MAX;
+        while self.seen.verdict == Verdict::Fixed && plans.peek().is_some() {
+            let round = Vec::from_iter(plans.by_ref().take(8 * ROUND));
+            let batch = run_all(*after, &round)?;
+            self.seen.cpu += batch.cpu;
+            self.seen.stretched += round.len();
+            for (plan, run) in round.into_iter().zip(batch.runs) {
+                run.map_or(Ok(()), |run| self.judge(Source::Reaimed, plan, run))?;
+            }
+        }
         Ok(())
     }
 

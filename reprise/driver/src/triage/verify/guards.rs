@@ -8,11 +8,12 @@ const KEYWORDS: [&str; 8] = ["as", "false", "let", "mut", "ref", "self", "true",
 const LOGGING: [&str; 9] =
     ["dbg", "debug", "eprintln", "error", "info", "log", "println", "trace", "warn"];
 
+#[derive(Clone)]
 pub(super) struct Token {
     /// A pair of brackets comes before its contents. It is `{` for braces, and `(` for any others.
     pub text: String,
     pub line: u32,
-    depth: usize,
+    pub depth: usize,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -28,6 +29,8 @@ pub(super) struct Guard<'a> {
     pub name: &'a Token,
     /// What it tests, or a panic's message.
     pub condition: Vec<&'a str>,
+    /// The literal that names an `always!`.
+    pub label: Option<&'a str>,
     /// A branch's blocks.
     pub body: &'a [Token],
 }
@@ -93,7 +96,8 @@ fn guard_at(tokens: &[Token], place: usize) -> Option<Guard<'_>> {
             "panic" | "unreachable" => (Kind::Panic, each.next()?),
             _ => return None,
         };
-        return Some(Guard { kind, name, condition, body: &[] });
+        let label = each.next().filter(|_| name.text == "always").and_then(|mut last| last.pop());
+        return Some(Guard { kind, name, condition, label, body: &[] });
     }
     let statement = || {
         let ends = |it: &Token| it.depth < name.depth || is_beside(it, ";") || is_beside(it, "{");
@@ -110,7 +114,7 @@ fn guard_at(tokens: &[Token], place: usize) -> Option<Guard<'_>> {
     };
     let body =
         until(blocks, |it| it.depth <= name.depth && !is_beside(it, "{") && !is_beside(it, "else"));
-    Some(Guard { kind: Kind::Branch, name, condition: words(condition), body })
+    Some(Guard { kind: Kind::Branch, name, condition: words(condition), label: None, body })
 }
 
 fn until(tokens: &[Token], ends: impl Fn(&Token) -> bool) -> &[Token] {

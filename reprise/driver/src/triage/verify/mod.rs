@@ -13,7 +13,9 @@
 
 mod aims;
 mod blame;
+pub(super) mod changed_check;
 mod comparison;
+mod definitions;
 pub(super) mod deleted_check;
 mod duel;
 mod extended;
@@ -59,6 +61,8 @@ pub struct Verification {
     pub is_identified: bool,
     /// The property or assertion that the bug breaks, if the new build no longer checks it.
     pub unchecked_property: Option<String>,
+    /// What differs in the source of that check, if only this keeps the verdict from being fixed.
+    pub changed_check: Option<String>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
     /// The runs of the build that had the failure, if there was one to ask.
@@ -72,6 +76,8 @@ pub struct Verification {
     pub fails_in_the_same_runs: bool,
     /// How many variations with longer faults, added pauses or other aims the new build ran afterwards.
     pub stretched: usize,
+    /// At how many counts of calls the bug may now lie, if those were too many to try.
+    pub unswept: usize,
     /// How many whole seeds it ran after those, recorded failures included.
     pub seeds: usize,
     /// How many recorded failures it ran.
@@ -80,16 +86,6 @@ pub struct Verification {
     pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
     pub cpu: Duration,
-}
-
-impl Verification {
-    /// Whether only a check that the new build lacks keeps the verdict from being fixed.
-    pub fn lacks_only_a_check(&self) -> bool {
-        self.unchecked_property.is_some()
-            && self.counterexample.is_none()
-            && !self.was_stopped
-            && self.before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED)
-    }
 }
 
 /// The conclusion of a verification.

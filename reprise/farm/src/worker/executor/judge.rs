@@ -69,6 +69,7 @@ fn on_later(
         after: (after, new),
         shown_after: has_shown_it.then(|| (plan.clone(), finding.failure.clone())),
         has_unread_records: false,
+        is_check_trusted: false,
         variations: FixCheck::VARIATIONS,
         fresh_seeds: first..first + FRESH_SEEDS,
     };

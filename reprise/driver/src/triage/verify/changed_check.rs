@@ -1,0 +1,255 @@
+//! Tells whether an edit has changed the source of the check that a bug breaks. A looser limit passes
+//! every run just as a fix does, so no run can tell the two apart.
+//!
+//! A check is an assertion's condition, or a function of the system's own that reports the violation. Its
+//! source includes every function, constant and macro that it names, and all that those name in turn.
+//! Fields are not followed, since they hold the state that a fix is meant to change.
+
+use super::definitions::{Definition, definitions};
+use super::deleted_check::{Sources, place_of_panic};
+use super::guards::{Kind, Token, guards};
+use reprise_plan::{Failure, FailureKind};
+use std::collections::BTreeSet;
+
+/// A receiver's type is not known, and a method with one of these names is far likelier the standard
+/// library's than the system's.
+const STANDARD_METHODS: &str = "all any as_ref as_slice as_str clone cmp contains contains_key count \
+    eq find first fmt get hash is_empty iter keys last len max min range to_string values";
+
+/// What differs in the check that reported `failure`, such as "`MAX_AGE` in src/lease.rs".
+pub fn changed_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<String> {
+    if old == new {
+        return None;
+    }
+    let before = definitions(old);
+    let after = definitions(new);
+    let mut due = assertions(failure, &before);
+    if due.is_empty() && failure.kind == FailureKind::Violation {
+        due = reporting_functions(failure, &before);
+    }
+    let mut seen = BTreeSet::new();
+    while let Some(part) = due.pop() {
+        let Definition { owner, name, file, .. } = part.within;
+        let is_kept = |other: &Definition| {
+            (&other.owner, &other.name) == (owner, name) && part.is_kept_in(other)
+        };
+        if part.extent != Extent::Condition && !after.iter().any(is_kept) {
+            return Some(format!("`{name}` in {file}"));
+        }
+        for (index, definition) in before.iter().enumerate() {
+            if part.names(definition) && seen.insert(index) {
+                due.push(Part::whole(definition));
+            }
+        }
+    }
+    None
+}
+
+/// Some source of a check.
+struct Part<'a> {
+    within: &'a Definition,
+    words: Vec<&'a str>,
+    extent: Extent,
+}
+
+#[derive(PartialEq)]
+enum Extent {
+    /// An assertion's own condition. Other rules compare that, since it may be renamed or made stricter.
+    Condition,
+    /// A `let` that serves only an assertion.
+    Statement,
+    Whole,
+}
+
+impl<'a> Part<'a> {
+    fn whole(within: &'a Definition) -> Part<'a> {
+        Part { within, words: code(&within.tokens), extent: Extent::Whole }
+    }
+
+    fn is_kept_in(&self, other: &Definition) -> bool {
+        let words = code(&other.tokens);
+        match self.extent {
+            Extent::Whole => words == self.words,
+            _ => words.windows(self.words.len()).any(|window| window == self.words),
+        }
+    }
+
+    fn names(&self, other: &Definition) -> bool {
+        let places = (0..self.words.len()).filter(|&place| self.words[place] == other.name);
+        let owner = other.owner.as_deref();
+        let is_own = owner.is_some() && other.owner == self.within.owner;
+        let names_it = |place: usize| {
+            let is_called =
+                matches!(self.words[place + 1..], ["(" | "!", ..] | [":", ":", "<", ..]);
+            match self.words[..place] {
+                [.., "self", "."] => is_called && is_own,
+                [.., before, "."] if before != "." => {
+                    let is_standard = STANDARD_METHODS.split(' ').any(|name| name == other.name);
+                    is_called && other.only_reads_self() && !is_standard
+                }
+                [.., "Self", ":", ":"] => is_own,
+                [.., path, ":", ":"] if path.starts_with(char::is_uppercase) => owner == Some(path),
+                [.., module, ":", ":"] if other.is_in_module(module) => owner.is_none(),
+                [.., "fn" | "const" | "static"] => false,
+                _ => {
+                    let is_visible = other.is_public || other.file == self.within.file;
+                    owner.is_none() && is_visible && (is_called || !other.is_function())
+                }
+            }
+        };
+        places.into_iter().any(names_it)
+    }
+}
+
+/// The words of some code, without what a formatter may change or only a person reads.
+fn code(tokens: &[Token]) -> Vec<&str> {
+    let is_prose = |word: &str| word.starts_with('"') && word.contains(' ');
+    let words = tokens.iter().map(|token| &*token.text);
+    words.filter(|word| *word != "," && !is_prose(word)).collect()
+}
+
+/// The conditions of the assertion that failed, and the statements that serve only those.
+fn assertions<'a>(failure: &Failure, all: &'a [Definition]) -> Vec<Part<'a>> {
+    let name = format!("{:?}", failure.property);
+    let panic = place_of_panic(failure);
+    let mut parts = Vec::new();
+    for within in all {
+        for guard in guards(&within.tokens) {
+            let is_here = |token: &Token| panic == Some((&within.file, token.line));
+            let is_panic = |token: &Token| is_here(token) && token.text == "panic";
+            let has_failed = match guard.kind {
+                Kind::Assertion => is_here(guard.name) || guard.label == Some(&name),
+                // Its block begins with the panic.
+                Kind::Branch => guard.name.text == "if" && guard.body.get(1).is_some_and(is_panic),
+                Kind::Panic => false,
+            };
+            if has_failed {
+                parts.extend(with_its_variables(within, guard.condition));
+            }
+        }
+    }
+    parts
+}
+
+fn with_its_variables<'a>(within: &'a Definition, condition: Vec<&'a str>) -> Vec<Part<'a>> {
+    let mut parts = vec![Part { within, words: condition, extent: Extent::Condition }];
+    let tokens = &within.tokens;
+    for (start, pair) in tokens.windows(2).enumerate().rev() {
+        let variable = &*pair[1].text;
+        let in_function = tokens.iter().filter(|token| token.text == variable).count();
+        let in_check = parts.iter().flat_map(|part| &part.words).filter(|word| **word == variable);
+        let in_check = in_check.count();
+        if pair[0].text == "let" && in_check > 0 && in_function == in_check + 1 {
+            let is_end = |token: &Token| token.depth <= pair[0].depth && token.text == ";";
+            let length = tokens[start..].iter().position(is_end).map_or(2, |end| end + 1);
+            let words = code(&tokens[start..start + length]);
+            parts.push(Part { within, words, extent: Extent::Statement });
+        }
+    }
+    parts
+}
+
+/// The functions that make a violation and name its symptom. A symptom may be put together from pieces,
+/// and then all those that name its property are taken.
+fn reporting_functions<'a>(failure: &Failure, all: &'a [Definition]) -> Vec<Part<'a>> {
+    let naming = |text: &String| {
+        let literal = format!("{text:?}");
+        let spells = |definition: &Definition| definition.has(&literal);
+        let constants = Vec::from_iter(all.iter().filter(|one| !one.is_function() && spells(one)));
+        let reporting = all.iter().filter(|one| one.is_function() && one.has("Violation"));
+        let names_it = |function: &Part<'_>| {
+            spells(function.within) || constants.iter().any(|constant| function.names(constant))
+        };
+        Vec::from_iter(reporting.map(Part::whole).filter(names_it))
+    };
+    Some(naming(&failure.symptom))
+        .filter(|functions| !functions.is_empty())
+        .unwrap_or_else(|| naming(&failure.property))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::changed_check;
+    use reprise_plan::{Failure, FailureKind, Violation};
+
+    const NODE: &str = r#"
+        const MAX_AGE: u64 = 5;
+        const RETRY: u64 = 7;
+        fn within(age: u64) -> bool { age <= MAX_AGE }
+        impl Lease {
+            pub fn is_fresh(&self, now: u64) -> bool { within(now - self.since) }
+            pub fn get(&self) -> u64 { self.since + 1 }
+            pub fn renew(&mut self) { self.since += RETRY }
+        }
+        impl Node {
+            fn read(&mut self, now: u64) {
+                let slack = 2;
+                let next = self.last + 3;
+                always!(host, self.lease.is_fresh(now) && next > slack, "fresh_lease");
+                assert!(self.is_sorted());
+                if self.is_overfull() {
+                    panic!("too much");
+                }
+                self.send(next);
+            }
+            fn is_sorted(&self) -> bool { self.a < self.b }
+            fn is_overfull(&self) -> bool { self.a > 64 }
+        }"#;
+    const SYSTEM: &str = r#"
+        const PROPERTY: (&str, &str) = ("reads", "Reads are fresh.");
+        fn deadline() -> u64 { 30 }
+        fn check_reads(lease: &Lease, ages: &Ages) -> Result<(), Violation> {
+            if ages.get(0) <= deadline() { return Ok(()) }
+            Err(Violation::new(PROPERTY.0, "stale read", "It is too old."))
+        }
+        fn check_order(count: u64) -> Result<(), Violation> {
+            if count < 9 { return Ok(()) }
+            Err(Violation::new(PROPERTY.0, &format!("reordered {count}"), ""))
+        }
+        #[cfg(test)]
+        mod tests {
+            fn sample() -> Violation { Violation::new("reads", "stale read", 11) }
+        }"#;
+
+    fn changed(failure: &Failure, from: &str, to: &str) -> Option<String> {
+        let files = [("node.rs", NODE), ("system.rs", SYSTEM)];
+        let old = files.map(|(name, text)| (name.into(), text.to_string())).into();
+        let new = files.map(|(name, text)| (name.into(), text.replace(from, to))).into();
+        assert_ne!(old, new, "{from}");
+        changed_check(failure, &old, &new)
+    }
+
+    #[test]
+    fn a_looser_limit_within_a_check_is_noticed_and_a_fix_beside_it_is_not() {
+        let violation = |property, symptom| Failure::from(Violation::new(property, symptom, ""));
+        let panic = |line| Failure {
+            kind: FailureKind::Crash,
+            summary: format!("A panic at ./node.rs:{line}, in a timer: it broke"),
+            ..violation("panic", "")
+        };
+        let always = violation("fresh_lease", "assertion failed");
+        let stale = violation("reads", "stale read");
+        let reordered = violation("reads", "reordered 9");
+        for (failure, from, to, expected) in [
+            (&always, "u64 = 5", "u64 = 50", Some("`MAX_AGE` in node.rs")),
+            (&always, "age <= MAX_AGE", "age <= 2 * MAX_AGE", Some("`within` in node.rs")),
+            (&always, "slack = 2", "slack = 0", Some("`read` in node.rs")),
+            (&always, "self.last + 3", "self.last + 4", None),
+            (&always, "u64 = 7", "u64 = 8", None),
+            (&always, "self.send(next)", "self.sync(); self.send(next)", None),
+            (&always, "self.a < self.b", "true", None),
+            (&panic(15), "self.a < self.b", "true", Some("`is_sorted` in node.rs")),
+            (&panic(15), "> 64", "> 640", None),
+            (&panic(17), "> 64", "> 640", Some("`is_overfull` in node.rs")),
+            (&stale, "{ 30 }", "{ 300 }", Some("`deadline` in system.rs")),
+            (&stale, "<= deadline()", "<= deadline() + 1", Some("`check_reads` in system.rs")),
+            (&stale, "It is too old.", "It is not the latest.", None),
+            (&stale, "self.since + 1", "self.since", None),
+            (&stale, "count < 9", "count < 90", None),
+            (&stale, ", 11", ", 12", None),
+            (&reordered, "count < 9", "count < 90", Some("`check_order` in system.rs")),
+        ] {
+            assert_eq!(changed(failure, from, to).as_deref(), expected, "{from}");
+        }
+    }
+}
