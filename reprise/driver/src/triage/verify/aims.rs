@@ -8,8 +8,10 @@ use crate::triage::{Oracle, TriageError};
 use reprise_plan::{Action, CrashPoint, Fault, NodeId, Plan, Span, Target};
 use std::ops::Range;
 
-/// How far each pass of [`near_catches`] moves a count. Small moves are the likeliest, and get most tries.
-const REACHES: [u32; 6] = [8, 16, 32, 64, 128, 256];
+/// How far each pass of [`near_catches`] moves a count. A [`Sweep`] tries each count under one luck only, so
+/// these give more tries to small moves, which are the likeliest.
+const NEAR_REACHES: [u32; 2] = [8, 32];
+const FAR_REACHES: [u32; 4] = [64, 32, 64, 256];
 /// The calls that an edit adds take time, and a shrunk plan has none to spare before its calm.
 const TIME_FOR_ADDED_CALLS: Span = Span::secs(1);
 /// How long before a kill its handler may have begun, in milliseconds.
@@ -91,22 +93,25 @@ pub(super) fn with_fault(plan: &Plan, index: usize, fault: Fault) -> Plan {
 /// it was until it meets the edit.
 pub(super) fn near_catches(trials: &[Trial]) -> impl Iterator<Item = Plan> {
     let catches = || trials.iter().filter(|it| it.is_catch());
-    let groups = groups_of_counts(&trials[0].plan);
-    let mut places = Vec::new();
-    for reach in REACHES {
-        for (which, most) in &groups {
-            let shifts = (-(reach.min(*most) as i32)..0).rev().chain(1..=reach as i32);
-            places.extend(shifts.map(|more| Place::Calls(which.clone(), more)));
+    let shifted = move |reaches: &[u32]| {
+        let groups = groups_of_counts(&trials[0].plan);
+        let mut places = Vec::new();
+        for &reach in reaches {
+            for (which, most) in &groups {
+                let shifts = (-(reach.min(*most) as i32)..0).rev().chain(1..=reach as i32);
+                places.extend(shifts.map(|more| Place::Calls(which.clone(), more)));
+            }
         }
-    }
-    let shifted = places.into_iter().zip(catches().cycle());
+        let catches = catches().cycle().skip(reaches.len());
+        places.into_iter().zip(catches).map(|(place, catch)| place.aim(catch.plan.clone()))
+    };
     let recounted = catches().take(1).flat_map(|Trial { plan, before, .. }| {
         (0..plan.faults.len()).flat_map(move |index| {
             let kills = before.iter().flat_map(move |old| at_crash_points(plan, index, &old.run));
             kills.map(move |kill| with_fault(plan, index, kill))
         })
     });
-    recounted.chain(shifted.map(|(place, catch)| place.aim(catch.plan.clone())))
+    shifted(&NEAR_REACHES).chain(recounted).chain(shifted(&FAR_REACHES))
 }
 
 /// One plan, with its faults aimed at every count of calls that a build's nodes get to in its run.
