@@ -2,9 +2,7 @@
 
 use crate::farm::{Farm, FarmRecords, Whose, uncopied_hunts};
 use anyhow::{Result, ensure};
-use reprise_campaign::recheck::{
-    Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records,
-};
+use reprise_campaign::recheck::{Evidence, Exhibit, Occurrence, Passes, RecordedFailures, Records};
 use reprise_campaign::{CampaignId, Finding, Profile, State, StoredFinding};
 use reprise_driver::runner::{Build, BuildId, RunError, Runner};
 use reprise_farm::api::FarmId;
@@ -53,7 +51,7 @@ impl<'a> AllEvidence<'a> {
         } else {
             all.uncopied = uncopied_hunts(state, &all.local)?;
         }
-        let mut at_hand = Covered::default();
+        let mut at_hand = Passes::default();
         all.remote.occurrences().for_each(|it| at_hand.add_under_every_name(it));
         // The farm that was asked may be another, or have been restored.
         let lacking = state.failures_only_on_farm(&all.local, &catalog, at_hand)?;
@@ -71,7 +69,7 @@ impl<'a> AllEvidence<'a> {
     }
 
     fn add(&mut self, mut farm: FarmRecords<'a>) -> Result<()> {
-        let (mut known, mut asked) = (self.covered(), BTreeSet::new());
+        let (mut known, mut asked) = (self.all(), BTreeSet::new());
         for id in self.local.occurrences().map(|it| &it.finding.id) {
             if !asked.insert(id.clone()) {
                 continue;
@@ -80,7 +78,7 @@ impl<'a> AllEvidence<'a> {
                 let Occurrence { name, finding, .. } = &exhibit.occurrence;
                 asked.insert(finding.id.clone());
                 if !known.includes(name, finding.seeds) {
-                    known.add([&exhibit.occurrence]);
+                    known.add(name, finding.seeds);
                     self.remote.0.push(exhibit);
                 }
             }
@@ -112,12 +110,11 @@ impl<'a> AllEvidence<'a> {
         refused.map(|(name, _)| name.clone()).collect()
     }
 
-    /// What a verdict of `fixed` covers.
-    pub fn covered(&self) -> Covered {
-        let mut covered = Covered::default();
-        covered.add(self.local.occurrences());
-        covered.add(self.remote.occurrences());
-        covered
+    /// What has passed on a build that is found fixed.
+    pub fn all(&self) -> Passes {
+        let mut all = Passes::of(self.local.occurrences());
+        self.remote.occurrences().for_each(|one| all.add(&one.name, one.finding.seeds));
+        all
     }
 
     /// How many runs it takes, with those that are not at hand.

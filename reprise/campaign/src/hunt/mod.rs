@@ -132,7 +132,9 @@ fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>,
     if !goal.recheck {
         return Ok(Vec::new());
     }
-    let (tasks, done) = (state.recheck_tasks(build_id, catalog, Some(*id))?, state.rechecks(*id)?);
+    let mut tasks = state.recheck_tasks(build_id, catalog, Some(*id))?;
+    RecheckTask::share_budget(tasks.iter_mut(), goal);
+    let done = state.rechecks(*id)?;
     let is_left = |task: &RecheckTask| done.iter().all(|it| it.id != task.finding.id);
     Ok(tasks.into_iter().rev().filter(is_left).collect())
 }

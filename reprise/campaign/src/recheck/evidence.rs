@@ -65,6 +65,7 @@ impl<Campaign> Occurrence<Campaign> {
             profile: profile.clone(),
             plan: with_plan.then(|| finding.plan.clone()),
             failures,
+            is_spot_check: false,
         }
     }
 }
@@ -86,6 +87,9 @@ pub struct RecordedFailures {
     pub plan: Option<Plan>,
     /// The failures. A reference seed has no plan until it is expanded.
     pub failures: Vec<(Seed, Option<Plan>)>,
+    /// Whether a hunt may pass without them, since they have passed on a fix or are a colleague's. It runs
+    /// as many as [its budget allows](super::RecheckTask::share_budget), and any that fails counts.
+    pub is_spot_check: bool,
 }
 
 impl RecordedFailures {
@@ -108,35 +112,6 @@ impl RecordedFailures {
             *plan = Some(expand(*seed, Profile::text(&self.profile))?);
         }
         Ok(())
-    }
-}
-
-/// The evidence that a verdict of `fixed` has run: how many failures each occurrence had then.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Covered(pub BTreeMap<String, u64>);
-
-impl Covered {
-    /// Whether it includes an occurrence that now has so many failures.
-    pub fn includes(&self, occurrence: &str, failures: u64) -> bool {
-        self.0.get(occurrence).is_some_and(|&covered| covered >= failures)
-    }
-
-    /// Includes an occurrence, also under the names that it had before its finding was recognised.
-    pub fn add_under_every_name<Campaign>(&mut self, occurrence: &Occurrence<Campaign>) {
-        let Occurrence { name, finding, .. } = occurrence;
-        let ids = finding.aliases.iter().chain([&finding.id]);
-        self.0.extend(ids.map(|id| (occurrence_name(campaign_name(name), id), finding.seeds)));
-    }
-
-    /// Includes these occurrences too.
-    pub fn add<'a, Campaign: 'a>(
-        &mut self,
-        occurrences: impl IntoIterator<Item = &'a Occurrence<Campaign>>,
-    ) {
-        for Occurrence { name, finding, .. } in occurrences {
-            let covered = self.0.entry(name.clone()).or_default();
-            *covered = finding.seeds.max(*covered);
-        }
     }
 }
 
@@ -243,25 +218,6 @@ impl<Campaign: Copy + Ord> Evidence<Campaign> {
             (0..pages).map(move |number| (exhibit, number))
         });
         numbered.map(move |(exhibit, number)| exhibit.page(records, number))
-    }
-
-    /// Keeps at most so many runs, and as many of each occurrence as of any other that has enough. A
-    /// seed that has failed on several builds is kept for a second only once all others are in.
-    pub fn shorten(&mut self, runs_max: usize) {
-        let (mut ranks, mut seen) = (Vec::new(), BTreeSet::new());
-        for (place, Exhibit { occurrence, has_plan, seeds }) in self.0.iter().enumerate() {
-            ranks.extend(has_plan.then_some((false, 0, place, None)));
-            for (number, &seed) in seeds.iter().enumerate().take(runs_max) {
-                let is_repeat = !seen.insert((Profile::text(&occurrence.profile), seed));
-                ranks.push((is_repeat, number, place, Some(seed)));
-            }
-        }
-        ranks.sort_unstable();
-        self.0.iter_mut().for_each(|it| (it.has_plan, it.seeds) = (false, Vec::new()));
-        for (.., place, seed) in ranks.into_iter().take(runs_max) {
-            self.0[place].has_plan |= seed.is_none();
-            self.0[place].seeds.extend(seed);
-        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! Whatever fails in a recheck becomes one of the campaign's findings, so the verdict needs to know
 //! nothing of other campaigns. A finding whose plans pass is *not reproduced*, which proves little.
 //! A hunt passes only once it has run all such a finding's recorded failures too. Only `verify` makes it
-//! *gone*, which ends that.
+//! *gone*. After that, each hunt runs only a *spot check* of those failures.
 
 mod backlog;
 mod evidence;
@@ -12,20 +12,20 @@ mod first;
 mod fix;
 mod local;
 mod on_farm;
+mod passes;
 mod recorded_plans;
 mod run;
 mod task;
 mod upgrade;
 
 pub use backlog::Backlog;
-pub use evidence::{
-    Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
-};
+pub use evidence::{Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name};
 pub use first::Shown;
 pub use fix::{Conclusion, FixCheck, nondeterminism};
 pub(crate) use local::EarlierBuilds;
 pub use local::LocalRechecker;
 pub use on_farm::OnFarm;
+pub use passes::{AcceptedFix, Passes};
 pub use recorded_plans::{PlanSource, RecordedPlans};
 pub use task::RecheckTask;
 pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
@@ -44,7 +44,10 @@ pub struct Recheck {
     pub id: FindingId,
     /// How its own bug failed, if that is still there. Another bug may have the same symptom.
     pub reproduced_as: Option<FailureType>,
-    /// How many of its recorded failures were run again.
+    /// How many failures it has on record.
+    #[serde(default)]
+    pub recorded: u64,
+    /// How many of those were run again.
     pub rerun: u64,
     /// How many of those passed.
     pub passed: u64,
@@ -99,6 +102,7 @@ impl Recheck {
         Recheck {
             id,
             reproduced_as: None,
+            recorded: 0,
             rerun: 0,
             passed: 0,
             refused: 0,
@@ -116,6 +120,7 @@ impl Recheck {
     /// That of this task, before any run.
     pub fn of(task: &RecheckTask) -> Recheck {
         Recheck {
+            recorded: task.seen_on.iter().map(|seen| seen.1).fold(0, u64::saturating_add),
             gone_on: task.gone_on.clone(),
             is_verified_by_user: task.verified.is_some(),
             on_farm: task.on_farm.clone(),

@@ -1,6 +1,6 @@
 //! What a farm's recheck tells a state directory of failures that this may have no copies of.
 
-use super::Covered;
+use super::Passes;
 use super::evidence::campaign_name;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -54,15 +54,15 @@ impl OnFarm {
     }
 
     /// Takes in only what another tells of the occurrences that it has, and of the `others`.
-    pub fn update(&mut self, OnFarm { mut named, .. }: OnFarm, Covered(others): &Covered) {
+    pub fn update(&mut self, OnFarm { mut named, .. }: OnFarm, Passes(others): &Passes) {
         named.retain(|name, _| self.named.contains_key(name) || others.contains_key(name));
         self.merge(OnFarm { named, ..OnFarm::default() });
     }
 
     /// Those that are not known to be among these.
-    pub fn beyond(mut self, Covered(known): &Covered) -> OnFarm {
+    pub fn beyond(mut self, known: &Passes) -> OnFarm {
         for (name, failures) in &mut self.named {
-            *failures = failures.saturating_sub(*known.get(name).unwrap_or(&0));
+            *failures = known.lacking(name, *failures);
         }
         self
     }
@@ -72,7 +72,7 @@ impl OnFarm {
 fn no_surplus_makes_up_for_failures_that_are_missing_or_have_no_name() {
     let names = Vec::from_iter((0..NAMES_MAX + 2).map(|it| it.to_string()));
     let on_farm = OnFarm::of(names.iter().map(|it| (&**it, 3)));
-    let known = Covered(names[1..NAMES_MAX].iter().map(|it| (it.clone(), 9)).collect());
+    let known = Passes(names[1..NAMES_MAX].iter().map(|it| (it.clone(), 9)).collect());
     assert_eq!(
         (on_farm.failures(), on_farm.beyond(&known).failures()),
         (3 * names.len() as u64, 9)

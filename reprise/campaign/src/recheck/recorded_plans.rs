@@ -2,10 +2,13 @@
 
 use super::evidence::{RecordedFailures, run_id};
 use crate::Profile;
-use reprise_driver::runner::{Build, BuildId, Input, RunError, Runner};
-use reprise_driver::triage::FailureType;
+use reprise_driver::runner::{Build, BuildId, Input, Run, RunError, Runner};
+use reprise_driver::triage::{FailureType, Oracle, RunMode, TriageError};
 use reprise_plan::{Failure, Plan, Seed};
 use std::collections::{BTreeSet, VecDeque};
+
+/// So many plans are run together.
+const ROUND: usize = 256;
 
 /// Where [`RecordedPlans`] come from.
 pub struct PlanSource<'a> {
@@ -44,6 +47,24 @@ impl<'a> RecordedPlans<'a> {
         let (symptom, subject) = (former.map(FailureType::of), run_id(subject));
         let runner = Runner::new(build);
         RecordedPlans { source, symptom, subject, runner, origin, ready, given, repeated, left_out }
+    }
+
+    /// Whether a build runs `subject` and every one of them to its end, and none fails.
+    pub fn all_pass(&mut self, subject: &Plan, build: &dyn Oracle) -> Result<bool, TriageError> {
+        let ends_early = |run: &Run| {
+            run.failure.is_some() || run.outcome.as_ref().is_some_and(|outcome| outcome.cut_short)
+        };
+        let mut round = vec![Plan { recorded: None, ..subject.clone() }];
+        let mut given = 0;
+        while !round.is_empty() {
+            let batch = build.run_batch(&round, RunMode::Checked, &|_, run| ends_early(run))?;
+            if batch.runs.iter().any(|run| run.as_ref().is_none_or(ends_early)) {
+                return Ok(false);
+            }
+            round = self.by_ref().take(ROUND).collect();
+            given += round.len();
+        }
+        Ok(given >= self.due())
     }
 
     /// How many runs a fix must have passed.

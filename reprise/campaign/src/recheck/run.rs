@@ -118,12 +118,11 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             let must_count = self.task.finding.variations.outnumber_the_base();
             return Ok(self.recurred_as.is_some() && !must_count);
         }
-        for RecordedFailures { plan, profile, .. } in &self.task.sample {
-            if let Some(plan) = plan
-                .as_ref()
+        for some in &self.task.sample {
+            if let Some(plan) = (some.plan.as_ref())
                 .filter(|_| self.recurred_as.is_none() && !self.has_hung() && !self.stopped)
             {
-                self.try_plan(plan.clone(), profile, Source::Variation)?;
+                self.try_recorded(plan, some, Source::Variation)?;
             }
         }
         Ok(self.recurred_as.is_some())
@@ -157,13 +156,20 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let mut seen = BTreeSet::new();
         let task = self.task;
         let failures = task.sample.iter().flat_map(|of| of.failures.iter().map(move |it| (of, it)));
-        for (RecordedFailures { occurrence, build_id, profile, .. }, (seed, plan)) in failures {
+        let mut spot_check_limit = None;
+        for (some, (seed, plan)) in failures {
+            let RecordedFailures { occurrence, build_id, profile, is_spot_check, .. } = some;
             let has_enough = match task.is_part {
                 true => self.recheck.fails(self.goal),
                 false => self.events >= limit || self.has_hung(),
             };
             if self.stopped || has_enough {
                 break;
+            }
+            if let Some(share) = task.spot_check_events.filter(|_| *is_spot_check)
+                && self.events >= *spot_check_limit.get_or_insert(self.events.saturating_add(share))
+            {
+                continue;
             }
             let (seed, plan) = (*seed, plan.as_ref());
             let is_short_run = plan.is_some_and(|it| failure_id(it) == seed);
@@ -187,10 +193,25 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             if seen.insert(run_id(plan)) {
                 let seed =
                     Some(seed).filter(|_| here.as_ref() == Some(plan) && self.is_own(profile));
-                alike += u64::from(self.try_plan(plan.clone(), profile, Source::Sample(seed))?);
+                alike += u64::from(self.try_recorded(plan, some, Source::Sample(seed))?);
             }
         }
         Ok(2 * alike > self.recheck.rerun)
+    }
+
+    /// As [`Runs::try_plan`], for a plan among `some`. A hunt may pass without a spot check that is refused.
+    fn try_recorded(
+        &mut self,
+        plan: &Plan,
+        some: &RecordedFailures,
+        source: Source,
+    ) -> Result<bool, RunError> {
+        let error = self.recheck.error.clone();
+        let has_symptom = self.try_plan(plan.clone(), &some.profile, source)?;
+        if some.is_spot_check {
+            self.recheck.error = error;
+        }
+        Ok(has_symptom)
     }
 
     /// A hang takes long but has few events.
@@ -269,7 +290,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         }
         if run.is_none() && first.is_none() {
             self.recheck.refused += 1;
-            if self.task.gone_on.is_none() {
+            if self.task.gone_on.is_none() && !self.task.is_borrowed {
                 self.recheck.error.get_or_insert(REFUSED.into());
             }
             return Ok(false);

@@ -1,18 +1,24 @@
 //! The plans that a finding keeps for later hunts.
 
-use super::evidence::{Covered, Occurrence, RecordedFailures, run_id};
-use super::{Backlog, OnFarm};
-use crate::{Finding, Profile};
+use super::evidence::{Occurrence, RecordedFailures, run_id};
+use super::{AcceptedFix, Backlog, OnFarm, Passes};
+use crate::{Finding, Goal, Profile};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 /// The most earlier plans of its finding that a recheck runs.
 const EARLIER_PLANS_MAX: usize = 32;
 /// A task is sent to a farm, so its sample takes no more plans once it has this much of them.
 pub(super) const PLAN_BYTES_MAX: usize = 256 << 10;
+/// A hunt's spot checks may simulate so many events for each second of its budget, which is about a tenth
+/// of what that buys. Unlike CPU time, events are the same on every machine.
+const SPOT_CHECK_EVENTS_PER_SECOND: f64 = 150_000.0;
+/// What a hunt that has no limit on its time counts as, for that.
+const USUAL_BUDGET: Duration = Duration::from_secs(240);
 
 /// An earlier finding, with all that a recheck needs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,9 +33,9 @@ pub struct RecheckTask {
     pub seen_on: Vec<(BuildId, u64)>,
     /// The build on which it was found fixed, if it was.
     pub gone_on: Option<BuildId>,
-    /// What that verdict has covered, if it was the user's own `verify`, and not a farm's.
+    /// What has passed there, if the verdict was the user's own `verify`, and not a farm's.
     #[serde(default)]
-    pub verified: Option<Covered>,
+    pub verified: Option<Passes>,
     /// As in [`Recheck::on_farm`](super::Recheck::on_farm).
     #[serde(default)]
     pub on_farm: OnFarm,
@@ -39,6 +45,12 @@ pub struct RecheckTask {
     /// Whether it is a part of a recheck's backlog, and so runs its whole sample and nothing else.
     #[serde(default)]
     pub is_part: bool,
+    /// Whether only colleagues have had it. A plan that the build refuses then keeps no hunt from passing.
+    #[serde(default)]
+    pub is_borrowed: bool,
+    /// The events that its spot checks may take, if they have [a share](RecheckTask::share_budget).
+    #[serde(default)]
+    pub spot_check_events: Option<u64>,
 }
 
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
@@ -69,6 +81,8 @@ impl RecheckTask {
             on_farm: OnFarm::default(),
             backlog: Backlog::of(history.iter().map(|it| (&*it.name, it.finding.seeds))),
             is_part: false,
+            is_borrowed: false,
+            spot_check_events: None,
         })
     }
 
@@ -88,6 +102,8 @@ impl RecheckTask {
             on_farm: OnFarm::default(),
             backlog: Backlog::default(),
             is_part: true,
+            is_borrowed: false,
+            spot_check_events: None,
         }
     }
 
@@ -134,21 +150,47 @@ impl RecheckTask {
         (0..history.len()).rev().filter(is_wanted).take(EARLIER_PLANS_MAX).collect()
     }
 
-    /// From now on only the shrunk plan and its variations are run, which show if the bug comes back.
-    pub fn close(&mut self, fixed_on: BuildId, covered: Covered) {
-        (self.sample, self.gone_on, self.verified) = (Vec::new(), Some(fixed_on), Some(covered));
-        self.backlog = Backlog::default();
+    /// Takes in the user's own fix, which has passed all its failures.
+    pub fn close(&mut self, fix: AcceptedFix) {
+        self.excuse(&fix.passes);
+        (self.gone_on, self.verified) = (Some(fix.build), Some(fix.passes));
     }
 
-    /// Leaves half of its sample to the backlog.
-    pub fn halve_sample(&mut self) {
-        self.sample.retain_mut(|it| {
-            it.failures.truncate(it.failures.len() / 2);
-            if it.failures.is_empty() && it.plan.is_some() {
-                self.backlog.put_back_plan(&it.occurrence);
+    /// From now on the failures that have passed on a fix only get a spot check.
+    pub fn excuse(&mut self, Passes(passed): &Passes) {
+        self.backlog.retain(|name| !passed.contains_key(name));
+        for failures in &mut self.sample {
+            failures.is_spot_check |= passed.contains_key(&failures.occurrence);
+        }
+    }
+
+    /// Divides a tenth of a hunt's budget among the spot checks of its tasks. Each makes at least one run.
+    pub fn share_budget<'a>(tasks: impl Iterator<Item = &'a mut RecheckTask>, goal: &Goal) {
+        let has_any = |task: &&mut RecheckTask| task.sample.iter().any(|some| some.is_spot_check);
+        let tasks = Vec::from_iter(tasks.filter(has_any));
+        let budget = goal.budget.or(goal.time_limit).unwrap_or(USUAL_BUDGET);
+        let each = budget.as_secs_f64() * SPOT_CHECK_EVENTS_PER_SECOND / tasks.len() as f64;
+        for task in tasks {
+            task.spot_check_events = Some((each as u64).max(1));
+        }
+    }
+
+    /// Leaves half of its sample to the backlog, and says whether that has made it any smaller.
+    pub fn halve_sample(&mut self) -> bool {
+        let mut is_smaller = false;
+        self.sample.retain_mut(|some| {
+            // No backlog could take these, since they are of no occurrence.
+            if some.occurrence.is_empty() {
+                return true;
             }
-            !it.failures.is_empty()
+            is_smaller = true;
+            some.failures.truncate(some.failures.len() / 2);
+            if some.failures.is_empty() && some.plan.is_some() && !some.is_spot_check {
+                self.backlog.put_back_plan(&some.occurrence);
+            }
+            !some.failures.is_empty()
         });
+        is_smaller
     }
 
     /// Takes in what another database has of the same finding. Each gets half of the sample, unless

@@ -6,6 +6,7 @@
 mod campaigns;
 mod column;
 mod findings;
+mod fixes;
 mod holder;
 mod import;
 mod rechecks;
@@ -28,7 +29,7 @@ use std::time::Duration;
 use turns::{TIMEOUT, Turn, wait_for_turn};
 
 /// Raise this with any change to the schema, or to the JSON that is stored in it.
-const LAYOUT: u32 = 5;
+const LAYOUT: u32 = 6;
 
 /// An open state directory.
 #[derive(Debug)]
@@ -71,7 +72,7 @@ impl State {
             0 => vec![include_str!("schema.sql"), plans],
             1 => vec![plans, findings],
             2 => vec![findings],
-            3 | 4 => vec![],
+            3..=5 => vec![],
             other => return Err(Error::Layout(path, other)),
         };
         // It has its turn already.
@@ -82,11 +83,14 @@ impl State {
             transaction.execute_batch(include_str!("fixes.sql"))?;
         }
         // The tables come first, since the later steps use the ordinary code.
-        transaction.execute_batch(include_str!("to_5.sql"))?;
-        if layout < 4 {
-            state.upgrade_to_layout_4()?;
+        if layout < 5 {
+            transaction.execute_batch(include_str!("to_5.sql"))?;
+            if layout < 4 {
+                state.upgrade_to_layout_4()?;
+            }
+            state.upgrade_fixes_to_layout_5()?;
         }
-        state.upgrade_fixes_to_layout_5()?;
+        transaction.execute_batch(include_str!("to_6.sql"))?;
         transaction.pragma_update(None, "user_version", LAYOUT)?;
         transaction.commit()?;
         Ok(state)

@@ -2,23 +2,12 @@
 
 use super::State;
 use super::column::{Json, json};
-use crate::guided::failure_id;
-use crate::recheck::{
-    Covered, Evidence, Occurrence, OnFarm, RecordedFailures, Records, occurrence_name,
-};
+use crate::recheck::{Evidence, Occurrence, OnFarm, Passes, Records, occurrence_name};
 use crate::{CampaignId, Error, Recheck, RecheckTask, StoredFinding};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Catalog, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
-
-/// A verdict of `fixed`.
-struct Fix {
-    build: BuildId,
-    covered: Covered,
-    /// Plans that still fail there, for other bugs.
-    others: Vec<Plan>,
-}
 
 impl State {
     /// What a campaign learnt of earlier findings by running their plans.
@@ -44,16 +33,8 @@ impl State {
             history.retain(|it| earlier.contains(&it.campaign));
             let Some(mut task) = self.recheck_task(&history)? else { continue };
             // A fix on another build does nothing for one that has shown the bug.
-            if let Some(Fix { build: fixed_on, covered, others }) = fix
-                && history.iter().all(|it| it.build_id != *build)
-            {
-                task.close(fixed_on, covered);
-                let failures = others.into_iter().map(|it| (failure_id(&it), Some(it))).collect();
-                task.sample.push(RecordedFailures {
-                    profile: latest.profile,
-                    failures,
-                    ..Default::default()
-                });
+            if let Some(fix) = fix.filter(|_| history.iter().all(|it| it.build_id != *build)) {
+                self.close(&mut task, latest, fix)?;
             }
             tasks.push(task);
         }
@@ -78,46 +59,13 @@ impl State {
         history.iter().cloned().map(occurrence).collect()
     }
 
-    /// Records that the `covered` failures of a finding are fixed on a build. `others` are plans
-    /// that still fail there for other bugs, and that the next hunt will make findings of their own.
-    pub fn close_finding(
-        &self,
-        id: &FindingId,
-        fixed_on: &BuildId,
-        covered: &Covered,
-        others: &[Plan],
-    ) -> Result<(), Error> {
-        let turn = self.write()?;
-        let row = (Json(id), Json(fixed_on), Json(others), Json(covered));
-        self.change("INSERT OR REPLACE INTO fixes VALUES (?, ?, ?, ?)", row)?;
-        Ok(turn.lock.commit()?)
-    }
-
-    /// The build on which `verify` found a finding fixed, unless it has failed since.
-    pub fn gone_on(&self, id: &FindingId) -> Result<Option<BuildId>, Error> {
-        Ok(self.fix_of(&self.history(id)?)?.map(|fix| fix.build))
-    }
-
-    /// The fix that covers all of a finding's history, if there is one.
-    fn fix_of(&self, history: &[StoredFinding]) -> Result<Option<Fix>, Error> {
-        let Some(latest) = history.first() else { return Ok(None) };
-        let query = "SELECT build, covered, others FROM fixes WHERE finding = ?";
-        let mut fixes: Vec<_> = self.rows(query, [Json(&latest.finding.id)], |row| {
-            Ok(Fix { build: json(row, 0)?, covered: json(row, 1)?, others: json(row, 2)? })
-        })?;
-        Ok(fixes.pop().filter(|fix| {
-            let history = self.as_occurrences(history);
-            history.iter().all(|it| fix.covered.includes(&it.name, it.finding.seeds))
-        }))
-    }
-
     /// The failures of a finding on a farm that are neither copied here nor `at_hand`.
     /// The rechecks in the copies of its system's hunts tell that, whether those passed or not.
     pub fn failures_only_on_farm(
         &self,
         evidence: &Evidence<CampaignId>,
         catalog: &Catalog,
-        at_hand: Covered,
+        at_hand: Passes,
     ) -> Result<OnFarm, Error> {
         // Each name, with the last campaign that has taken over its failures.
         let (mut ids, mut copied, mut records) = (BTreeMap::new(), at_hand, self);

@@ -3,7 +3,7 @@
 
 use super::column::{Json, Wide, json};
 use super::{State, replace_file};
-use crate::recheck::{Covered, MANY_SYMPTOMS, OldRecheck};
+use crate::recheck::{MANY_SYMPTOMS, OldRecheck, Passes};
 use crate::{Campaign, CampaignId, CampaignStatus, Error, Origin, Profile, StoredFinding};
 use reprise_driver::triage::FindingId;
 use std::collections::BTreeSet;
@@ -28,9 +28,9 @@ impl State {
         let fixed: Vec<FindingId> =
             self.rows("SELECT finding FROM fixes", [], |row| json(row, 0))?;
         for id in fixed {
-            let (history, mut covered) = (self.history(&id)?, Covered::default());
+            let history = self.history(&id)?;
             let Some((id, campaign, failures)) = extent(&history) else { continue };
-            covered.add(&self.as_occurrences(&history));
+            let covered = Passes::of(&self.as_occurrences(&history));
             self.change(
                 "UPDATE fixes SET covered = ? WHERE finding = ? AND campaign = ? AND failures = ?",
                 (Json(covered), id, campaign, failures),

@@ -10,7 +10,9 @@ use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::recheck::{Conclusion, FixCheck, PlanSource, RecordedPlans, nondeterminism};
+use reprise_campaign::recheck::{
+    AcceptedFix, Conclusion, FixCheck, PlanSource, RecordedPlans, nondeterminism,
+};
 use reprise_campaign::{Finding, StoredFinding};
 use reprise_driver::runner::{Build, BuildId, Input, Runner};
 use reprise_driver::triage::{
@@ -161,11 +163,15 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     }
 
     // A good commit of a bisection comes before the bug, and is no fix.
-    if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed && !cx.bisect) {
-        let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
-        let mut covered = evidence.covered();
-        covered.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
-        state.close_finding(&stored.finding.id, after.id(), &covered, &others)?;
+    if let Some(id) = stored.as_ref().map(|stored| &stored.finding.id).filter(|_| !cx.bisect) {
+        if seen.verdict == Verdict::Fixed {
+            let others = Vec::from_iter(seen.others.values().map(|other| other.plan.clone()));
+            let mut fix = AcceptedFix { build: after.id().clone(), passes: evidence.all() };
+            fix.passes.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
+            state.accept_fix(id, &fix, &others, &|id| cx.earlier_build(id))?;
+        } else if seen.counterexample.is_some() {
+            state.reject_fix(id, after.id())?;
+        }
     }
     let gap = is_incomplete.then(|| describe_gap(not_rerun, &evidence));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);

@@ -1,6 +1,6 @@
 //! Findings, and what became of earlier ones.
 
-use super::words::{counted, paragraph, percent, quoted};
+use super::words::{counted, grouped, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
 use reprise_campaign::{Finding, Label, Recheck, Report, State, StoredFinding};
@@ -97,7 +97,22 @@ pub fn earlier_text(cx: &Context, report: &Report) -> String {
         let verify = style(cx.command("verify FINDING")).cyan();
         text += &format!("  To be sure of a fix, and to close its finding: {verify}\n");
     }
-    text + &rechecks_text(report, "Earlier findings that fail outside this profile", &outside)
+    text += &rechecks_text(report, "Earlier findings that fail outside this profile", &outside);
+    text + &closed_text(report)
+}
+
+/// A closed finding gets only a spot check, so a pass says how much of one.
+fn closed_text(report: &Report) -> String {
+    let closed = report.rechecks.iter().filter(|recheck| recheck.label() == Label::Gone);
+    let partial = Vec::from_iter(closed.filter(|recheck| recheck.rerun < recheck.recorded));
+    let what = match partial[..] {
+        [] => return String::new(),
+        [Recheck { id, gone_on: Some(build), .. }] => format!("{id} is fixed on {}", build.short()),
+        _ => format!("{} findings are fixed on other builds", partial.len()),
+    };
+    let rerun = grouped(partial.iter().map(|recheck| recheck.rerun).sum());
+    let recorded = grouped(partial.iter().map(|recheck| recheck.recorded).sum());
+    format!("\n{what}; {rerun} of {recorded} recorded failures were run here.\n")
 }
 
 fn rechecks_text(report: &Report, title: &str, rechecks: &[&Recheck]) -> String {
@@ -157,6 +172,7 @@ pub fn recheck_json(report: &Report, recheck: &Recheck) -> Value {
         "gone": recheck.label() == Label::Gone,
         "ignored_undecided": recheck.undecided,
         "refused": recheck.refused,
+        "recorded": recheck.recorded,
         "rerun": recheck.rerun,
         "passed": recheck.passed,
         "remaining": remaining.collect::<Vec<_>>(),

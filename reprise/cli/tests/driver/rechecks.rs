@@ -193,12 +193,40 @@ fn a_closed_bug_that_is_back_fails_a_hunt_though_its_shrunk_plan_passes() {
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_hunt_passes_though_one_failure_of_a_closed_finding_is_back() {
+fn a_hunt_fails_if_one_failure_of_a_closed_finding_is_back_though_its_build_is_missing() {
     let workdir = Workdir::new();
     closed_finding(&workdir);
-    let back = workdir.plant("back", &[&only(&workdir, 15)]);
-    assert!(!workdir.run(&format!("hunt {back} --seeds 0..1 -j1")).succeeded(), "the hunt passed");
+    let old = workdir.json(0, "report")["build_id"].take();
+    std::fs::remove_file(workdir.path(".reprise/builds").join(text(&old))).unwrap();
+    let shift = "# draws a spare setting, which shifts the lot";
+    let back = workdir.plant("back", &[shift, &only(&workdir, 15)]);
+    workdir.json(1, &format!("hunt {back} --seeds 0..1 -j1"));
+}
+
+#[test]
+fn a_pass_says_how_many_failures_of_a_closed_finding_it_has_run() {
+    let workdir = Workdir::new();
+    let (old, later) = (workdir.plant("old", &[ALWAYS]), workdir.plant("later", &[]));
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..50 -j2")));
+    workdir.plant("clean", &[]);
+    assert!(verify(&workdir, &id, "clean"));
+    let whole = workdir.run(&format!("hunt {later} --seeds 0..1 -j1")).text(0);
+    assert!(whole.contains("32 of 50 recorded failures were run here"), "{whole}");
+    let brief = workdir.json(0, &format!("hunt {later} --blind --budget 0.001 -j1"));
+    assert_eq!([&brief["rechecks"][0]["rerun"], &brief["rechecks"][0]["recorded"]], [1, 50]);
+}
+
+#[test]
+fn a_later_verify_that_sees_the_bug_on_the_same_build_reopens_its_finding() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &[ALWAYS]);
+    let id = first_id(&workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1")));
+    let others = if workdir.lot(0) < 5_000 { "5000..10000" } else { "0..5000" };
+    workdir.plant("half", &[&ALWAYS.replace("0..10000", others)]);
+    assert!(verify(&workdir, &id, "half"));
+    assert_eq!(listed(&workdir, &id)["label"], "gone");
+    assert!(!workdir.run(&format!("verify {id} --build ./half --seeds 64 -j2")).succeeded());
+    assert_ne!(listed(&workdir, &id)["label"], "gone");
 }
 
 #[test]
@@ -320,6 +348,17 @@ fn a_fix_of_layout_4_counts_as_it_did() {
     std::fs::create_dir(workdir.path(".reprise")).unwrap();
     // Of its two findings that were verified, the one with the symptom `lost` has come back since.
     edit_results(&workdir, include_str!("layout-4-fixes.sql"));
+    let findings = workdir.json(0, "findings")["findings"].take();
+    let labels = list(&findings).iter().map(|it| (text(&it["symptom"]), text(&it["label"])));
+    assert_eq!(Vec::from_iter(labels), [("lost", "known"), ("stale", "gone")]);
+}
+
+#[test]
+fn a_fix_of_layout_5_counts_as_it_did() {
+    let workdir = Workdir::new();
+    std::fs::create_dir(workdir.path(".reprise")).unwrap();
+    // Both its findings were verified, and the one with the symptom `lost` has come back since.
+    edit_results(&workdir, include_str!("layout-5-fixes.sql"));
     let findings = workdir.json(0, "findings")["findings"].take();
     let labels = list(&findings).iter().map(|it| (text(&it["symptom"]), text(&it["label"])));
     assert_eq!(Vec::from_iter(labels), [("lost", "known"), ("stale", "gone")]);

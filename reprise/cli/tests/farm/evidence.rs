@@ -316,14 +316,18 @@ fn two_bugs_with_one_symptom_take_the_name_of_the_one_that_the_user_met_first() 
 }
 
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_hunt_passes_though_a_colleagues_failure_still_fails() {
+fn a_hunt_fails_while_a_colleagues_failure_on_a_followed_branch_still_does() {
     let cluster = Cluster::on_sqlite();
     let (_worker, bob) = (cluster.work("east"), cluster.make_token("colleague", "user"));
-    let old = cluster.workdir.plant("old", &[ALWAYS]);
-    cluster.start_as(&bob, &format!("hunt {old} --seeds 15..16 --state bob")).finish().json(1);
-    let hunt = cluster.run(&format!("hunt {} --seeds 0..1", partial_fix(&cluster, 15)));
-    assert!(!hunt.succeeded(), "the hunt passed");
+    let [old, clean] = [("old", &[ALWAYS][..]), ("clean", &[])]
+        .map(|(name, bugs)| cluster.workdir.plant(name, bugs));
+    let follow = "--seeds 15..16 --branch main --commit aaaaaaa --follow --blind --state bob";
+    cluster.start_as(&bob, &format!("hunt {old} {follow}")).finish().json(1);
+    wait_until(|| cluster.json(0, "findings --branch main")["findings"][0]["shrunk"] == true);
+
+    let on_top = "--seeds 0..1 --branch topic --commit aaaaaaa";
+    cluster.json(0, &format!("hunt {clean} {on_top}"));
+    cluster.json(1, &format!("hunt {} {on_top}", partial_fix(&cluster, 15)));
 }
 
 #[test]

@@ -88,9 +88,11 @@ impl Submission {
 
     /// Halves the samples of its rechecks until they fit in a request, or are empty.
     pub fn shorten_samples(&mut self) {
-        let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
-        while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
-            self.rechecks.iter_mut().filter(|it| has_any(it)).for_each(RecheckTask::halve_sample);
+        while self.check_size_of_rechecks().is_err() {
+            let halved = self.rechecks.iter_mut().map(RecheckTask::halve_sample);
+            if halved.filter(|&is_smaller| is_smaller).count() == 0 {
+                break;
+            }
         }
     }
 

@@ -149,6 +149,9 @@ pub struct Comparison {
     pub other_build: BuildId,
     /// A later build is judged as by `verify`, and an earlier one as the base of a change is.
     pub is_later: bool,
+    /// Whether it has been found to be a fix already, so that these failures need only pass.
+    #[serde(default)]
+    pub is_accepted: bool,
     /// The occurrences that are of other branches. A build may have no way to run their failures.
     #[serde(default)]
     pub elsewhere: BTreeSet<String>,

@@ -98,7 +98,7 @@ pub struct Fix {
     pub verified_on: Option<(String, Commit)>,
     /// The farm's latest campaign at that time.
     pub after: FarmId,
-    /// How many recorded failures were beyond what the farm runs to verify a fix.
+    /// How many failures have been recorded that the fix has yet to run.
     #[serde(default)]
     pub failures_not_rerun: u64,
 }
@@ -108,7 +108,7 @@ impl fmt::Display for Fix {
         match &self.verified_on {
             Some((branch, commit)) if self.failures_not_rerun > 0 => {
                 let failures = counted(self.failures_not_rerun, "recorded failure");
-                write!(f, "fixed on {branch} by {commit}, with {failures} not run again")
+                write!(f, "fixed on {branch} by {commit}, with {failures} not yet run there")
             }
             Some((branch, commit)) => write!(f, "fixed on {branch} by {commit}"),
             None => f.write_str("closed by those who had it"),

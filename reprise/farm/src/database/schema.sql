@@ -353,7 +353,7 @@ CREATE TABLE followed (
 );
 
 -- Whether a commit has a finding's bug. `presence` is `null` until the job of `campaign` has answered.
--- `covered` names the recorded failures that the job was given.
+-- A commit has one row for each time that it was asked about.
 CREATE TABLE comparisons (
     campaign BIGINT PRIMARY KEY,
     system   TEXT NOT NULL,
@@ -362,10 +362,22 @@ CREATE TABLE comparisons (
     revision TEXT NOT NULL,
     time     BIGINT NOT NULL,
     is_later BIGINT NOT NULL,
-    presence TEXT NOT NULL,
-    covered  TEXT NOT NULL DEFAULT '{}'
+    presence TEXT NOT NULL
 );
 CREATE INDEX comparisons_by_finding ON comparisons (finding, system, branch);
+
+-- What the job of the comparison `campaign` was given of one occurrence, which then had so many `failures`.
+-- These have passed once the comparison says so. `seeds` are the ones given, and `unrun` counts those that
+-- neither this job nor an earlier one had room for. `is_elsewhere` is 1 for another branch's occurrence.
+CREATE TABLE reruns (
+    campaign     BIGINT NOT NULL,
+    occurrence   TEXT NOT NULL,
+    failures     BIGINT NOT NULL,
+    unrun        BIGINT NOT NULL,
+    is_elsewhere BIGINT NOT NULL,
+    seeds        BYTEA NOT NULL,
+    PRIMARY KEY (campaign, occurrence)
+);
 
 -- `seen_in` is the owner's last campaign that had the finding, or 0. `still_fails` is 0 if the owner
 -- has closed the finding since, and its plan passed.

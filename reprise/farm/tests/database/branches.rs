@@ -32,7 +32,7 @@ on_both_databases!(
     a_reset_takes_a_branch_back_to_an_earlier_commit,
     hunts_that_add_no_failure_make_the_farm_forget_none,
     the_farms_verdict_does_not_become_a_users_own,
-    a_fix_is_verified_with_4096_failures_of_a_lone_campaign,
+    a_fix_is_verified_with_every_failure_however_many_jobs_that_takes,
     the_first_hunt_of_a_branch_that_has_lost_its_fix_rechecks_the_finding_in_full,
     a_campaign_is_listed_as_passed_only_if_its_hunt_passes,
 );
@@ -70,8 +70,8 @@ struct Team {
     worker: FakeWorker,
     /// The commits that have been compared, in order.
     judged: Vec<i64>,
-    /// How many recorded failures the last of those was given.
-    failures_judged: usize,
+    /// The recorded failures that each of those was given.
+    given: Vec<Vec<u64>>,
 }
 
 impl Team {
@@ -83,7 +83,7 @@ impl Team {
         farm.db.expect_webhook().unwrap();
         let (second, mut worker) = (farm.db.clone(), FakeWorker::new("worker", never));
         worker.presence = presence;
-        Team { farm, second, worker, judged: Vec::new(), failures_judged: 0 }
+        Team { farm, second, worker, judged: Vec::new(), given: Vec::new() }
     }
 
     fn submit(
@@ -147,7 +147,8 @@ impl Team {
                     if shows { |seed| sevenths(seed).filter(|_| seed.0 < 10) } else { never };
                 if let Task::Judge(comparison) = &lease.task {
                     self.judged.push(number_of(&comparison.other_build));
-                    self.failures_judged = comparison.finding.failures().count();
+                    self.given
+                        .push(comparison.finding.failures().map(|(seed, ..)| seed.0).collect());
                 }
             }
             self.farm.round(std::slice::from_mut(&mut self.worker));
@@ -244,29 +245,35 @@ fn hunts_that_add_no_failure_make_the_farm_forget_none(database: TestDatabase) {
     }
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
     team.push(8);
-    assert_eq!((team.judged.last(), team.failures_judged), (Some(&8), 2));
+    assert_eq!((team.judged.last(), team.given.last()), (Some(&8), Some(&vec![0, 7])));
 }
 
 fn the_farms_verdict_does_not_become_a_users_own(database: TestDatabase) {
     let mut team = with_a_finding(database);
     team.push(8);
-    assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 0));
+    assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
 }
 
-fn a_fix_is_verified_with_4096_failures_of_a_lone_campaign(database: TestDatabase) {
+/// Ann has found the bug in 5,000 seeds.
+fn with_many_failures(database: TestDatabase) -> Team {
     let mut team = Team::new(database);
     let id = team.submit("ann", 5, |it, _| it.goal.seeds = "0..5000".parse().unwrap());
     let mut workers = fake_workers(4, |_| Some("stale read".into()));
     workers.iter_mut().for_each(|it| it.seed_time = std::time::Duration::from_millis(1));
     team.farm.finish(id, &mut workers);
     team.farm.pass(2 * LEASE_LIFE);
+    team
+}
+
+fn a_fix_is_verified_with_every_failure_however_many_jobs_that_takes(database: TestDatabase) {
+    let mut team = with_many_failures(database);
     team.follow(8);
-    team.work();
-    assert_eq!((team.judged.last(), team.failures_judged), (Some(&8), 4096));
-    assert!(
-        team.on("main").fix.unwrap().to_string().ends_with("904 recorded failures not run again")
-    );
+    (0..3).for_each(|_| team.work());
+    let mut given = team.given.concat();
+    given.sort_unstable();
+    assert_eq!((given, &team.judged), (Vec::from_iter(0..5000), &vec![8, 8]));
+    assert_eq!(team.on("main").fix.unwrap().failures_not_rerun, 0);
 }
 
 fn an_unpushed_commit_does_not_have_a_fix_by_being_later(database: TestDatabase) {

@@ -1,7 +1,7 @@
 //! From failures to findings.
 
 use crate::farm::*;
-use reprise_campaign::recheck::{Covered, Occurrence, occurrence_name};
+use reprise_campaign::recheck::{AcceptedFix, Occurrence, Passes, occurrence_name};
 use reprise_campaign::{Finding, IgnoredFinding, Label, RecheckTask};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_farm::api::{Ending, FarmId, Task};
@@ -154,9 +154,8 @@ pub fn verified_tasks(farm: &Farm, campaign: FarmId) -> Vec<RecheckTask> {
         let build_id = copy.build_id.clone();
         let name = occurrence_name(&farm.status(campaign).name(), &finding.id);
         let history = [Occurrence { campaign, name, build_id, profile: None, finding }];
-        let (mut task, mut covered) = (RecheckTask::of(&history).unwrap(), Covered::default());
-        covered.add(&history);
-        task.close(fake::build("new").0, covered);
+        let mut task = RecheckTask::of(&history).unwrap();
+        task.close(AcceptedFix { build: fake::build("new").0, passes: Passes::of(&history) });
         task
     };
     copy.findings.into_iter().map(task).collect()

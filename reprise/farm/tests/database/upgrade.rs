@@ -118,6 +118,14 @@ fn campaigns_findings_and_branches_of_layout_11_are_kept(database: TestDatabase)
     let finding = farm.db.findings(&on_main).unwrap().items.remove(0);
     assert_eq!(finding.cause.unwrap().first_bad.id, "0000061");
     assert_eq!(finding.fix.unwrap().verified_on.unwrap().1.id, "000005c");
+    // Its fix has passed both occurrences, so it stands with no further job.
+    farm.db.follow_branches().unwrap();
+    let count = |table| farm.database.text(&format!("SELECT '' || count(*) FROM {table}"));
+    assert_eq!(
+        [count("reruns WHERE unrun = 0"), count("comparisons WHERE is_later = 1")],
+        ["2", "1"]
+    );
+    assert!(farm.db.findings(&on_main).unwrap().items[0].fix.is_some());
 
     assert!(!farm.failing(running).contains(&0));
     farm.db.exchange(&[&late]).unwrap();

@@ -8,7 +8,7 @@ mod campaign;
 mod compared;
 mod publish;
 
-pub(crate) use publish::from_gaps;
+pub(crate) use publish::{from_gaps, to_gaps};
 
 use crate::api::FarmId;
 use crate::database::state::{Claim, JobKind, Progress};

@@ -186,7 +186,7 @@ fn write_page(tx: &mut Transaction<'_>, campaign: FarmId, (from, page): Page<'_>
 }
 
 /// Sorted seeds as the differences between them, which compress to a byte or less each.
-fn to_gaps(seeds: &[Seed]) -> Vec<u64> {
+pub(crate) fn to_gaps(seeds: &[Seed]) -> Vec<u64> {
     let gap = |last: &mut u64, &Seed(seed): &Seed| Some(seed - std::mem::replace(last, seed));
     seeds.iter().scan(0, gap).collect()
 }

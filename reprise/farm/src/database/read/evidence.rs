@@ -5,9 +5,10 @@ use super::{catalog, tally};
 use crate::api::{FarmId, FindingSummary, is_shallow, whole_name};
 use crate::database::grouper::from_gaps;
 use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::tracking::Results;
 use crate::database::{Database, Error};
 use reprise_campaign::recheck::{
-    Covered, Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
+    Evidence, Exhibit, Occurrence, RecordedFailures, Records, occurrence_name,
 };
 use reprise_campaign::{Goal, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
@@ -20,9 +21,9 @@ use std::collections::{BTreeMap, BTreeSet};
 pub(super) const TASK_DEPTH_MAX: usize = 116;
 /// Catalogs may be large, so only those of so many campaigns are read together.
 const CATALOGS_AT_ONCE: usize = 256;
-/// The farm verifies a fix with so many recorded failures, or as many as fit in so many bytes.
-const VERIFIED_FAILURES_MAX: usize = 4096;
-const VERIFIED_BYTES_MAX: usize = 8 << 20;
+/// One job has room for so many recorded failures, or as many as fit in so many bytes.
+const JOB_FAILURES_MAX: usize = 4096;
+const JOB_BYTES_MAX: usize = 8 << 20;
 
 impl Database {
     /// Every campaign that has had a finding, the latest first.
@@ -34,13 +35,15 @@ impl Database {
 }
 
 /// An occurrence in brief.
-pub(super) struct Brief {
+pub(crate) struct Brief {
     pub summary: FindingSummary,
     /// As in an [`Occurrence`].
     pub name: String,
     pub build_id: BuildId,
     /// Whether its campaign had passed, until a late failure came.
     pub is_late: bool,
+    /// Whether its campaign has finished.
+    pub is_finished: bool,
 }
 
 /// What the campaigns of one system and package have recorded.
@@ -50,6 +53,14 @@ pub(super) struct FarmRecords<'a> {
 }
 
 impl FarmRecords<'_> {
+    /// Every occurrence of a finding, the latest first.
+    fn briefs_of(&mut self, id: &FindingId) -> Result<Vec<Brief>, Error> {
+        let query = "SELECT campaign, summary FROM findings WHERE id = $1 AND system = $2
+                     ORDER BY campaign DESC";
+        let rows = self.sql.rows(query, values![&*id.0, &*self.catalog.system])?;
+        self.briefs(rows)
+    }
+
     /// Those of these rows of `findings` that are of its system, in the same order.
     pub fn briefs(
         &mut self,
@@ -61,6 +72,7 @@ impl FarmRecords<'_> {
             nonce: u32,
             had_passed: bool,
             has_passed: bool,
+            finished: Option<i64>,
         }
         // Most campaigns have the catalog of the one before, which is then not sent again.
         let query = "SELECT id, build, state,
@@ -71,22 +83,24 @@ impl FarmRecords<'_> {
         for some in Vec::from_iter(ids).chunks(CATALOGS_AT_ONCE) {
             let read: Vec<(FarmId, BuildId, _, _)> =
                 self.sql.rows(query, values![some.to_vec()])?;
-            for (id, build_id, Json(State { nonce, had_passed, has_passed }), Json(catalog)) in read
-            {
+            for (id, build_id, Json::<State>(state), Json(catalog)) in read {
                 if let Some(catalog) = catalog {
                     is_same_system = self.catalog.is_of_same_system(&catalog);
                 }
-                campaigns.extend(
-                    is_same_system.then(|| {
-                        (id, (whole_name(id, nonce), build_id, had_passed && !has_passed))
-                    }),
-                );
+                if is_same_system {
+                    campaigns.insert(id, (build_id, state));
+                }
             }
         }
         let brief = |(campaign, Json(summary)): (_, Json<FindingSummary>)| {
-            let (name, build_id, is_late) = campaigns.get(&campaign)?.clone();
-            let name = occurrence_name(&name, &summary.id);
-            Some(Brief { summary: FindingSummary { campaign, ..summary }, name, build_id, is_late })
+            let (build_id, state) = campaigns.get(&campaign)?;
+            Some(Brief {
+                name: occurrence_name(&whole_name(campaign, state.nonce), &summary.id),
+                summary: FindingSummary { campaign, ..summary },
+                build_id: build_id.clone(),
+                is_late: state.had_passed && !state.has_passed,
+                is_finished: state.finished.is_some(),
+            })
         };
         Ok(rows.into_iter().filter_map(brief).collect())
     }
@@ -116,10 +130,7 @@ impl Records for FarmRecords<'_> {
     type Error = Error;
 
     fn occurrences(&mut self, id: &FindingId) -> Result<Vec<Occurrence<FarmId>>, Error> {
-        let query = "SELECT campaign, summary FROM findings WHERE id = $1 AND system = $2
-                     ORDER BY campaign DESC";
-        let rows = self.sql.rows(query, values![&*id.0, &*self.catalog.system])?;
-        let briefs = self.briefs(rows)?;
+        let briefs = self.briefs_of(id)?;
         self.in_full(&briefs)
     }
 
@@ -150,19 +161,33 @@ impl Records for FarmRecords<'_> {
     }
 }
 
+/// Every occurrence of a finding that is of the same system as the campaign `example`.
+pub(crate) fn briefs_of(
+    sql: &mut Sql,
+    id: &FindingId,
+    example: FarmId,
+) -> Result<Vec<Brief>, Error> {
+    let catalog = &catalog(sql, example)?;
+    FarmRecords { sql, catalog }.briefs_of(id)
+}
+
 /// A finding, as a worker needs it to judge another build.
 pub(crate) struct Case {
     /// The build that gave its plan.
     pub build_id: BuildId,
     pub task: RecheckTask,
-    /// The evidence in the task's sample.
-    pub covered: Covered,
-    /// All that there was, whether there was room for it or not.
-    pub known: Covered,
-    /// The occurrences in that which are not of the branch.
-    pub elsewhere: BTreeSet<String>,
-    /// How many failures there was no room for.
-    pub left_out: u64,
+    /// What the task's sample has of each occurrence that is still to be run.
+    pub reruns: Vec<Rerun>,
+}
+
+/// A row of the table `reruns`.
+pub(crate) struct Rerun {
+    pub occurrence: String,
+    pub failures: u64,
+    pub unrun: u64,
+    pub is_elsewhere: bool,
+    /// In order.
+    pub seeds: Vec<Seed>,
 }
 
 impl Case {
@@ -173,38 +198,20 @@ impl Case {
         let mut records = FarmRecords { sql, catalog };
         let briefs = records.briefs(rows)?;
         let task = RecheckTask::of(&records.in_full(&briefs)?);
-        Ok(task.filter(|it| is_shallow(it, TASK_DEPTH_MAX)).map(|task| {
-            let (covered, known, elsewhere, left_out) = Default::default();
-            Case { build_id: briefs[0].build_id.clone(), task, covered, known, elsewhere, left_out }
-        }))
+        let case = |task| Case { build_id: briefs[0].build_id.clone(), task, reruns: Vec::new() };
+        Ok(task.filter(|task| is_shallow(task, TASK_DEPTH_MAX)).map(case))
     }
 
-    /// Whether a finding has failures beyond the `known` ones: in a branch's finished campaigns, if one
-    /// is given, or else in any.
-    pub fn has_grown(
+    /// As [`Case::of`], with as much as fits of the evidence that is not among the `results`. That is of
+    /// every branch, since a fix on `branch` closes the finding on others too.
+    pub(in crate::database) fn with_evidence(
         sql: &mut Sql,
         (id, example): (&FindingId, FarmId),
-        known: &Covered,
-        branch: Option<&str>,
-    ) -> Result<bool, Error> {
-        let query = r#"SELECT campaign, summary FROM findings JOIN progress USING (campaign)
-                       JOIN campaigns ON campaigns.id = campaign WHERE findings.id = $1
-                       AND ($2 = '' OR (branch = $2 AND state NOT LIKE '%"finished":null%'))"#;
-        let rows = sql.rows(query, values![&*id.0, branch.unwrap_or_default()])?;
-        let catalog = &catalog(sql, example)?;
-        let briefs = FarmRecords { sql, catalog }.briefs(rows)?;
-        Ok(briefs.iter().any(|it| !known.includes(&it.name, it.summary.seeds)))
-    }
-
-    /// As [`Case::of`], with its evidence from every branch, since a fix on `branch` closes it on others too.
-    pub fn with_evidence(
-        sql: &mut Sql,
-        id: &FindingId,
-        example: FarmId,
         branch: &str,
+        results: &Results,
     ) -> Result<Option<Case>, Error> {
         let Some(mut case) = Case::of(sql, id, example)? else { return Ok(None) };
-        let catalog = &catalog(sql, example)?;
+        let (catalog, passed) = (&catalog(sql, example)?, results.seeds(sql)?);
         let mut records = FarmRecords { sql, catalog };
         let mut evidence = Evidence::read(&mut records, id)?;
         let own = Vec::from_iter(evidence.occurrences().filter(|it| it.finding.id == *id));
@@ -215,45 +222,51 @@ impl Case {
             case.task.profile.clone_from(&searched.profile);
         }
 
-        case.known.add(evidence.occurrences());
-        let sizes = Vec::from_iter(evidence.0.iter().map(|it| it.runs()));
-        case.task.sample = as_much_as_fits(&mut evidence, &mut records)?;
-        case.left_out = (sizes.iter().sum::<usize>() - evidence.runs()) as u64;
-        // Hunts go on rechecking an occurrence of which this runs less than they would.
-        let is_covered =
-            |(it, size): &(&Exhibit<_>, usize)| it.runs() >= RecheckTask::SAMPLE_MAX.min(*size);
-        case.covered
-            .add(evidence.0.iter().zip(sizes).filter(is_covered).map(|it| &it.0.occurrence));
+        evidence.0.retain_mut(|Exhibit { occurrence, seeds, .. }| {
+            if let Some(passed) = passed.get(&occurrence.name) {
+                seeds.retain(|seed| !passed.contains(seed));
+            }
+            !results.settled.includes(&occurrence.name, occurrence.finding.seeds)
+        });
+        case.task.sample = as_much_as_fits(&evidence, &mut records)?;
 
         let query = "SELECT id FROM campaigns WHERE id = ANY($1) AND branch <> $2";
         let ids = Vec::from_iter(evidence.occurrences().map(|it| i64::from(it.campaign.0)));
-        let others = BTreeSet::<FarmId>::from_iter(sql.rows(query, values![ids, branch])?);
-        let elsewhere = evidence.occurrences().filter(|it| others.contains(&it.campaign));
-        case.elsewhere = elsewhere.map(|it| it.name.clone()).collect();
+        let elsewhere = BTreeSet::<FarmId>::from_iter(sql.rows(query, values![ids, branch])?);
+        for exhibit @ Exhibit { occurrence, .. } in &evidence.0 {
+            let pages = case.task.sample.iter().filter(|page| page.occurrence == occurrence.name);
+            let failures = pages.clone().flat_map(|page| &page.failures);
+            case.reruns.push(Rerun {
+                occurrence: occurrence.name.clone(),
+                failures: occurrence.finding.seeds,
+                unrun: (exhibit.runs() - pages.map(RecordedFailures::runs).sum::<usize>()) as u64,
+                is_elsewhere: elsewhere.contains(&occurrence.campaign),
+                seeds: BTreeSet::from_iter(failures.map(|(seed, _)| *seed)).into_iter().collect(),
+            });
+        }
         Ok(Some(case).filter(|it| is_shallow(&it.task, TASK_DEPTH_MAX)))
     }
 }
 
-/// Shortens the evidence until a task can carry it.
+/// The first of the evidence that a task can carry. That is never nothing, so each job gets further.
 fn as_much_as_fits(
-    evidence: &mut Evidence<FarmId>,
+    evidence: &Evidence<FarmId>,
     records: &mut FarmRecords<'_>,
 ) -> Result<Vec<RecordedFailures>, Error> {
-    let mut runs_max = VERIFIED_FAILURES_MAX + evidence.0.iter().filter(|it| it.has_plan).count();
-    loop {
-        evidence.shorten(runs_max);
-        let (mut pages, mut bytes) = (Vec::new(), 0);
-        for page in evidence.pages(records) {
-            let page = page?;
-            bytes += serde_json::to_vec(&page).expect("plans are plain data").len();
-            if bytes > VERIFIED_BYTES_MAX {
-                break;
-            }
-            pages.push(page);
+    let size = |page: &RecordedFailures| serde_json::to_vec(page).expect("it is plain data").len();
+    let (mut pages, mut failures, mut bytes) = (Vec::new(), 0, 0);
+    for page in evidence.pages(records) {
+        let mut page = page?;
+        page.failures.truncate(JOB_FAILURES_MAX - failures);
+        while bytes + size(&page) > JOB_BYTES_MAX && page.failures.len() > 1 {
+            page.failures.pop();
         }
-        if bytes <= VERIFIED_BYTES_MAX {
-            return Ok(pages);
+        failures += page.failures.len();
+        bytes += size(&page);
+        pages.push(page);
+        if failures >= JOB_FAILURES_MAX || bytes >= JOB_BYTES_MAX {
+            break;
         }
-        runs_max = pages.iter().map(RecordedFailures::runs).sum::<usize>().max(evidence.runs() / 2);
     }
+    Ok(pages)
 }

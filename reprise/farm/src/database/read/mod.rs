@@ -1,12 +1,13 @@
 //! Read-only queries. Each reads one snapshot of the database, and does not take the write lock.
 
 mod audit;
+mod colleagues;
 mod evidence;
 mod overview;
 mod rechecks;
 mod results;
 
-pub(crate) use evidence::Case;
+pub(crate) use evidence::{Case, Rerun, briefs_of};
 pub(crate) use rechecks::{
     DueRecheck, DueRechecks, RECHECKS_AT_ONCE, catalog, due_rechecks, later_recheck, next_parts,
     own_failures,

@@ -4,13 +4,14 @@
 //!
 //! This may read a long history, so it is done before the write lock is taken.
 
+use super::colleagues;
 use super::evidence::{Brief, FarmRecords, TASK_DEPTH_MAX};
 use crate::api::{DAY, FarmId, FindingSummary, Source, Submission, digest, is_shallow};
 use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
 use crate::database::tracking::{Ancestry, fixes_on, verified_fix};
 use crate::database::{Error, Settings};
-use reprise_campaign::recheck::{Backlog, Covered, Occurrence, OnFarm, Records};
+use reprise_campaign::recheck::{AcceptedFix, Backlog, Occurrence, OnFarm, Passes, Records};
 use reprise_campaign::{Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -47,22 +48,18 @@ struct OwnFinding {
     gone_on: Option<BuildId>,
 }
 
-/// Whose verdict of `fixed` holds for a hunt.
-enum Closing {
-    /// Its owner's, on this build, which covers all their failures.
-    ByOwner(BuildId),
-    /// The farm's.
-    ByFarm(BuildId, Covered),
+/// A fix that holds for a hunt.
+struct Fixed {
+    fix: AcceptedFix,
+    /// Otherwise the farm has verified it, on a commit that the hunt's contains.
+    is_owners: bool,
 }
 
-impl Closing {
-    fn covers(&self, occurrence: &Brief) -> bool {
-        match self {
-            Closing::ByOwner(_) => true,
-            Closing::ByFarm(_, covered) => {
-                covered.includes(&occurrence.name, occurrence.summary.seeds)
-            }
-        }
+impl Brief {
+    fn has_passed_on(&self, fixed: &Option<Fixed>) -> bool {
+        fixed
+            .as_ref()
+            .is_some_and(|fixed| fixed.fix.passes.includes(&self.name, self.summary.seeds))
     }
 }
 
@@ -78,13 +75,17 @@ impl OwnFinding {
 
     /// The build on which the owner has verified a fix of all its failures. A state directory knows that
     /// best, and one that is empty relies on what the last has told the farm.
-    fn verified_by_owner(&self, submitted: Option<&RecheckTask>) -> Option<BuildId> {
-        let Some(task) = submitted else { return self.gone_on.clone() };
-        let covered = task.verified.as_ref()?;
-        match self.occurrences.iter().all(|it| covered.includes(&it.name, it.summary.seeds)) {
-            true => task.gone_on.clone(),
-            false => self.gone_on.clone(),
+    fn verified_by_owner(&self, submitted: Option<&RecheckTask>) -> Option<AcceptedFix> {
+        let all = self.occurrences.iter().map(|brief| (brief.name.clone(), brief.summary.seeds));
+        let passes = Passes(all.collect());
+        let mut build = &self.gone_on;
+        if let Some(task) = submitted {
+            let passed = task.verified.as_ref()?;
+            if passes.0.iter().all(|(name, &failures)| passed.includes(name, failures)) {
+                build = &task.gone_on;
+            }
         }
+        Some(AcceptedFix { build: build.clone()?, passes })
     }
 }
 
@@ -96,13 +97,10 @@ pub(crate) fn due_rechecks(
 ) -> Result<DueRechecks, Error> {
     let Submission { goal, catalog, build_id, rechecks, source, .. } = submission;
     let mut submitted = BTreeMap::from_iter(rechecks.iter().map(|it| (it.finding.id.clone(), it)));
-    let query =
-        r#"SELECT campaign FROM progress WHERE open = 1 AND state LIKE '%"finished":null%'"#;
-    let unfinished = sql.later::<FarmId>(query, values![]);
     let query = "SELECT id FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE system = $1 AND closed > 0";
     let fixed = BTreeSet::<String>::from_iter(sql.rows(query, values![&*catalog.system])?);
-    let unfinished = BTreeSet::from_iter(unfinished.rows()?);
+    let is_standing = source.as_ref().is_some_and(|source| source.is_standing);
 
     let ancestry = &mut Ancestry::of(&catalog.system).with(source.as_ref());
     let findings = match goal.recheck {
@@ -114,26 +112,27 @@ pub(crate) fn due_rechecks(
         let (seen_in, finding) = (own.seen_in(), own.id.clone());
         let submitted = submitted.remove(&finding);
         // More failures may come, which `verify` has not run.
-        let may_grow = own.occurrences.iter().any(|it| unfinished.contains(&it.summary.campaign));
+        let may_grow = own.occurrences.iter().any(|it| !it.is_finished);
         let is_here = own.occurrences.iter().any(|it| it.build_id == *build_id)
             || submitted.iter().flat_map(|it| &it.seen_on).any(|(build, _)| build == build_id);
         let closing = match (own.verified_by_owner(submitted), source) {
             _ if may_grow || is_here => None,
-            (Some(build), _) => Some(Closing::ByOwner(build)),
+            (Some(fix), _) => Some(Fixed { fix, is_owners: true }),
             (None, Some(source)) if fixed.contains(&finding.0) => {
                 let fix =
                     verified_fix(sql, (catalog, &finding), seen_in, (&source.commit, ancestry))?;
-                fix.map(|(build, covered)| Closing::ByFarm(build, covered))
+                fix.map(|fix| Fixed { fix, is_owners: false })
             }
             (None, _) => None,
         };
         if submitted.is_none() && added >= RECHECKS_AT_ONCE {
-            let is_covered =
-                closing.is_some_and(|by| own.occurrences.iter().all(|it| by.covers(it)));
-            due.later.extend((!is_covered).then_some((finding, seen_in)));
+            let has_passed = own.occurrences.iter().all(|it| it.has_passed_on(&closing));
+            due.later.extend((!has_passed).then_some((finding, seen_in)));
             continue;
         }
-        let task = task(&mut FarmRecords { sql, catalog }, &own, closing, submitted);
+        // The standing hunt has the time to run all that a fix has passed, on each later build.
+        let runs_all = is_standing && closing.as_ref().is_none_or(|it| it.fix.build != *build_id);
+        let task = task(&mut FarmRecords { sql, catalog }, &own, (closing, runs_all), submitted);
         let Some(task) = for_workers(task)? else { continue };
         added += usize::from(submitted.is_none());
         due.first.push(DueRecheck { seen_in, finding, task });
@@ -143,6 +142,10 @@ pub(crate) fn due_rechecks(
         finding,
         task: Ok(task.clone()),
     }));
+    if let Some(source) = source.as_ref().filter(|_| goal.recheck && !is_standing) {
+        colleagues::add_spot_checks(sql, (owner, submission), (source, ancestry), &mut due)?;
+    }
+    RecheckTask::share_budget(due.first.iter_mut().flat_map(|due| &mut due.task), goal);
     Ok(due)
 }
 
@@ -163,7 +166,7 @@ pub(crate) fn later_recheck(
     let rows = sql.rows(query, values![&*name, seen_in, &*progress.owner, branch])?;
     let mut records = FarmRecords { sql, catalog };
     let Some(own) = by_finding(&mut records, rows)?.pop() else { return Ok(None) };
-    let Some(mut task) = for_workers(task(&mut records, &own, None, None))? else {
+    let Some(mut task) = for_workers(task(&mut records, &own, (None, false), None))? else {
         return Ok(None);
     };
     // The campaign may have another recheck under the present name, with only the earlier failures.
@@ -306,7 +309,7 @@ fn by_finding(records: &mut FarmRecords<'_>, rows: Rows) -> Result<Vec<OwnFindin
 }
 
 /// As in a [`DueRecheck`], if the finding is a bug.
-fn for_workers(
+pub(super) fn for_workers(
     task: Result<Option<RecheckTask>, Error>,
 ) -> Result<Option<Result<RecheckTask, &'static str>>, Error> {
     match task {
@@ -342,43 +345,56 @@ fn findings_of_branch(
     Ok(rows)
 }
 
-/// The recheck of a finding, if it is a bug. Its sample is of the failures, here and in the state
-/// directory that has `submitted` a task, which no verdict covers.
+/// The recheck of a finding, if it is a bug, with the failures here and in the state directory that has
+/// `submitted` a task. Those that have passed on a fix get only a spot check, unless it `runs_all`.
 fn task(
     records: &mut FarmRecords<'_>,
     own: &OwnFinding,
-    closing: Option<Closing>,
+    (fixed, runs_all): (Option<Fixed>, bool),
     submitted: Option<&RecheckTask>,
 ) -> Result<Option<RecheckTask>, Error> {
-    let rank = |it: &&Brief| (it.summary.ignored, !it.summary.shrunk);
-    let searched = own.occurrences.iter().filter(|it| it.summary.seeds > 0).min_by_key(rank);
-    let best = own.occurrences.iter().min_by_key(rank).into_iter().chain(searched);
-    let Some(mut task) = RecheckTask::of(&records.in_full(best)?) else {
+    let (passed, due) =
+        own.occurrences.iter().partition(|brief| !runs_all && brief.has_passed_on(&fixed));
+    let Some(mut task) = sampled_task(records, due, passed)? else {
         return Ok(submitted.cloned());
     };
-    let seen_on = own.occurrences.iter().map(|it| (it.build_id.clone(), it.summary.seeds));
-    task.seen_on = seen_on.collect();
-    let is_open = |it: &&Brief| closing.as_ref().is_none_or(|closing| !closing.covers(it));
-    let open = Vec::from_iter(own.occurrences.iter().filter(is_open));
-    task.backlog = Backlog::of(open.iter().map(|it| (&*it.name, it.summary.seeds)));
-    let history = enough_for_a_sample(records, open)?;
-    task.take_sample(&history, |campaign, seeds| records.with_plans(campaign, seeds))?;
-
     let mut submitted = submitted.cloned();
-    (task.gone_on, task.verified) = match closing {
-        None => (None, None),
-        // A worker has no use for what it covers.
-        Some(Closing::ByOwner(build)) => (Some(build), Some(Covered::default())),
-        Some(Closing::ByFarm(build, Covered(covered))) => {
-            if let Some(RecheckTask { sample, backlog, .. }) = &mut submitted {
-                backlog.retain(|name| !covered.contains_key(name));
-                sample.retain(|it| !covered.contains_key(&it.occurrence));
-            }
-            (Some(build), None)
+    if let Some(Fixed { fix, is_owners }) = fixed {
+        if let Some(submitted) = &mut submitted {
+            submitted.excuse(&fix.passes);
         }
-    };
+        // A worker has no use for what has passed.
+        (task.gone_on, task.verified) = (Some(fix.build), is_owners.then(Passes::default));
+    }
     task.on_farm = own.on_farm();
+    // The plans that were kept with a fix need none of the builds that failed.
+    let kept = submitted.iter().flat_map(|task| &task.sample).filter(|some| some.is_spot_check);
+    let kept = BTreeSet::from_iter(kept.map(|some| &some.occurrence));
+    task.sample.retain(|some| !(some.is_spot_check && kept.contains(&some.occurrence)));
     submitted.into_iter().for_each(|submitted| task.merge(submitted));
+    Ok(Some(task))
+}
+
+/// The recheck of a finding, if it is a bug. It runs all of the occurrences that are `due`, and makes a spot
+/// check of the `others`. Each list has the latest first.
+pub(super) fn sampled_task(
+    records: &mut FarmRecords<'_>,
+    due: Vec<&Brief>,
+    others: Vec<&Brief>,
+) -> Result<Option<RecheckTask>, Error> {
+    let mut all = [&due[..], &others].concat();
+    all.sort_by_key(|brief| Reverse(brief.summary.campaign));
+    let rank = |brief: &&Brief| (brief.summary.ignored, !brief.summary.shrunk);
+    let searched = all.iter().copied().filter(|brief| brief.summary.seeds > 0).min_by_key(rank);
+    let best = all.iter().copied().min_by_key(rank).into_iter().chain(searched);
+    let Some(mut task) = RecheckTask::of(&records.in_full(best)?) else { return Ok(None) };
+    task.seen_on = all.iter().map(|brief| (brief.build_id.clone(), brief.summary.seeds)).collect();
+    task.backlog = Backlog::of(due.iter().map(|brief| (&*brief.name, brief.summary.seeds)));
+    for (briefs, is_spot_check) in [(due, false), (others, true)] {
+        let (history, first) = (enough_for_a_sample(records, briefs)?, task.sample.len());
+        task.take_sample(&history, |campaign, seeds| records.with_plans(campaign, seeds))?;
+        task.sample[first..].iter_mut().for_each(|some| some.is_spot_check = is_spot_check);
+    }
     Ok(Some(task))
 }
 

@@ -3,7 +3,7 @@
 use super::bisection::{Step, next_step};
 use super::branches::{Branch, Head};
 use super::commits::Commits;
-use super::given::Given;
+use super::reruns::{self, Results};
 use super::row::Row;
 use crate::api::{Cause, Commit, Comparison, FarmId, Fix, Presence, digest};
 use crate::database::read::{self, Case};
@@ -25,18 +25,32 @@ struct Answer {
     presence: Option<Presence>,
 }
 
+/// Whether a commit has a finding's bug.
+struct Question {
+    commit: Commit,
+    build: BuildId,
+    is_later: bool,
+    /// The commit that has been accepted as a fix, if only more of the recorded failures are to be run.
+    accepted: Option<Commit>,
+    /// How many such questions about the commit have been answered.
+    round: usize,
+}
+
+impl Question {
+    fn first(commit: Commit, build: BuildId, is_later: bool) -> Action {
+        Action::Compare(Question { commit, build, is_later, accepted: None, round: 0 })
+    }
+}
+
 /// What is to be done about a finding.
 enum Action {
     Wait,
-    Compare(Commit, BuildId, bool),
-    /// The commit has passed, but more failures have come.
-    VerifyAgain(Commit, BuildId),
-    /// This commit passes a closed finding's late failures too.
-    Uphold(Commit),
-    /// This one is not proved to.
+    Compare(Question),
+    /// A closed finding's late failures have passed too.
+    Uphold,
+    /// This commit is not proved to pass them.
     Reopen(Commit),
-    /// With whether that holds for other branches too.
-    Close(Commit, bool),
+    Close(Commit),
     NoteUnproven(Commit),
     NoteCause(Cause),
     /// There is nothing to ask, but there may be news.
@@ -62,22 +76,16 @@ impl Database {
         let open = BTreeSet::from_iter(open.map(|it| it.1.finding.summary.id.clone()));
         let mut result = Ok(());
         for (action, row, has_news) in actions {
-            let is_settled = matches!(
-                action,
-                Action::Wait | Action::Compare(..) | Action::VerifyAgain(..) | Action::Announce
-            );
+            let is_settled = matches!(action, Action::Wait | Action::Compare(_) | Action::Announce);
             let has_lost_twin = row.finding.twin.as_ref().is_some_and(|it| !open.contains(it));
             if !is_settled || has_lost_twin || has_news {
                 self.conclude(branch, &row, &action)?;
             }
-            let (other, is_later, is_repeat) = match action {
-                Action::Compare(commit, build, is_later) => ((commit, build), is_later, false),
-                Action::VerifyAgain(commit, build) => ((commit, build), true, true),
-                _ => continue,
-            };
-            if under_way < UNDER_WAY_MAX {
+            if let Action::Compare(question) = action
+                && under_way < UNDER_WAY_MAX
+            {
                 under_way += 1;
-                result = self.compare(branch, &row, other, is_later, is_repeat).and(result);
+                result = self.compare(branch, &row, question).and(result);
             }
         }
         result
@@ -92,11 +100,10 @@ impl Database {
             let Some(mut row) = own else { return Ok(()) };
             let commits = &mut branch.commits();
             match action {
-                Action::Close(commit, is_everywhere)
-                    if row.may_be_fixed_by(tracker.sql, commits, commit)? =>
-                {
-                    let given = given(tracker.sql, &row, commit)?;
-                    if given.is_outdated(tracker.sql, &row)? {
+                Action::Close(commit) if row.may_be_fixed_by(tracker.sql, commits, commit)? => {
+                    let results = Results::of(tracker.sql, &row.finding, commit)?;
+                    let standing = results.standing(tracker.sql, &row)?;
+                    if standing.is_owed {
                         return Ok(());
                     }
                     let verified_on = Some((row.finding.branch.clone(), commit.clone()));
@@ -104,13 +111,13 @@ impl Database {
                         at: tracker.now,
                         verified_on,
                         after: tracker.latest,
-                        failures_not_rerun: given.left_out,
+                        failures_not_rerun: standing.not_run,
                     });
                     row.finding.unproven_on = None;
                     // Another branch that is followed needs a fix of its own.
                     others
                         .retain(|it| it.finding.fix.is_none() && !tracker.is_followed(&it.finding));
-                    for mut other in others.into_iter().filter(|_| *is_everywhere) {
+                    for mut other in others.into_iter().filter(|_| results.hold_everywhere()) {
                         let its = &mut Commits::new(
                             commits.system,
                             &other.finding.branch,
@@ -127,10 +134,7 @@ impl Database {
                 {
                     row.finding.unproven_on = Some(commit.clone());
                 }
-                Action::Uphold(commit) if row.finding.fix == read.finding.fix => {
-                    row.is_seen_late =
-                        given(tracker.sql, &row, commit)?.is_outdated(tracker.sql, &row)?;
-                }
+                Action::Uphold => row.count_reruns(tracker.sql)?,
                 Action::Reopen(commit) if row.finding.fix == read.finding.fix => {
                     let fix = row.finding.fix.take().expect("only a closed one is reopened");
                     (row.is_seen_late, row.opened_after) = (false, Some(tracker.latest));
@@ -146,21 +150,18 @@ impl Database {
         })
     }
 
-    fn compare(
-        &self,
-        branch: &Branch,
-        row: &Row,
-        (commit, other_build): (Commit, BuildId),
-        is_later: bool,
-        is_repeat: bool,
-    ) -> Result<(), Error> {
+    fn compare(&self, branch: &Branch, row: &Row, question: Question) -> Result<(), Error> {
+        let Question { commit, build: other_build, is_later, accepted, round } = question;
         let (Branch { system, name, .. }, id) = (branch, &row.finding.summary.id);
-        let example = row.best_campaign();
         let case = self.pool.read(|sql| {
             let Some((.., other)) = branch.commits().find(sql, &commit)? else { return Ok(None) };
+            let (example, results) = match &accepted {
+                Some(fix) => (example_with_build(sql, row)?, Results::of(sql, &row.finding, fix)?),
+                None => (row.best_campaign(), Results::default()),
+            };
             // Another package may give its system the same name, and would pass every plan.
             match read::catalog(sql, example)?.is_of_same_system(&read::catalog(sql, other)?) {
-                true if is_later => Case::with_evidence(sql, id, example, name),
+                true if is_later => Case::with_evidence(sql, (id, example), name, &results),
                 true => Case::of(sql, id, example),
                 false => Ok(None),
             }
@@ -169,95 +170,94 @@ impl Database {
             Err(Error::Inconsistent(_)) => None,
             case => case?,
         };
-        let key = format!(
-            "compare/{:x}",
-            digest(format!("{system}\n{name}\n{id}\n{}\n{is_later}", commit.id).as_bytes())
-        );
+        let about = digest(format!("{system}\n{name}\n{id}\n{}\n{is_later}", commit.id).as_bytes());
+        let key = match round {
+            0 => format!("compare/{about:x}"),
+            _ => format!("compare/{about:x}/{round}"),
+        };
         self.transaction(|tx| {
             let build = case.as_ref().map_or(&other_build, |it| &it.build_id);
-            let mut given = case.as_ref().map(Given::of).unwrap_or_default();
-            given.is_repeat = is_repeat;
             let campaign = tx.hidden_campaign(branch.owner(), &key, build)?;
-            if is_repeat {
-                let delete = "DELETE FROM comparisons
-                              WHERE campaign = $1 AND presence <> 'null' AND covered <> $2";
-                tx.sql.change(delete, values![campaign, Json(&given)]);
-            }
             let is_new: Option<FarmId> = tx.sql.maybe(
-                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null', $8)
+                "INSERT INTO comparisons VALUES ($1, $2, $3, $4, $5, $6, $7, 'null')
                  ON CONFLICT DO NOTHING RETURNING campaign",
-                values![
-                    campaign,
-                    &**system,
-                    &**name,
-                    &*id.0,
-                    &*commit.id,
-                    commit.time,
-                    is_later,
-                    Json(&given)
-                ],
+                values![campaign, &**system, &**name, &*id.0, &*commit.id, commit.time, is_later],
             )?;
-            if let Some(Case { task: finding, elsewhere, .. }) = case.filter(|_| is_new.is_some()) {
-                tx.add_job(
-                    campaign,
-                    JobKind::Judge,
-                    None,
-                    &Comparison { finding, other_build, is_later, elsewhere },
-                );
+            if let Some(Case { task: finding, reruns, .. }) = case.filter(|_| is_new.is_some()) {
+                reruns::record(tx.sql, campaign, &reruns);
+                let elsewhere = reruns.into_iter().filter(|rerun| rerun.is_elsewhere);
+                let elsewhere = elsewhere.map(|rerun| rerun.occurrence).collect();
+                let is_accepted = accepted.is_some();
+                let job = Comparison { finding, other_build, is_later, is_accepted, elsewhere };
+                tx.add_job(campaign, JobKind::Judge, None, &job);
             }
             Ok(())
         })
     }
 }
 
+/// The campaign whose plan stands for a finding. A late failure may come after its build has been deleted,
+/// and then the latest that still has one stands in.
+fn example_with_build(sql: &mut Sql, row: &Row) -> Result<FarmId, Error> {
+    let query = "SELECT campaign FROM findings JOIN campaigns ON campaigns.id = campaign
+                 JOIN builds ON builds.id = build WHERE findings.id = $1 AND findings.system = $2
+                 ORDER BY campaign = $3 DESC, campaign DESC LIMIT 1";
+    let best = row.best_campaign();
+    let key = values![&*row.finding.summary.id.0, &*row.finding.system, best];
+    Ok(sql.maybe(query, key)?.unwrap_or(best))
+}
+
 fn first_seen(row: &Row) -> Option<&Commit> {
     row.finding.seen_on.as_ref().map(|(first, _)| first)
 }
 
-fn given(sql: &mut Sql, Row { finding, .. }: &Row, commit: &Commit) -> Result<Given, Error> {
-    Given::passed_by(sql, (&finding.system, &finding.branch), &finding.summary.id, commit)
-}
-
-/// What to do if the evidence has grown since a commit passed. The head stands in for a deleted build.
-fn second_look(
+/// What to do if a commit that was accepted as a fix has yet to run some recorded failures. The head stands
+/// in for a deleted build.
+fn run_the_rest(
     sql: &mut Sql,
     (commits, head): (&mut Commits<'_>, &Head),
-    row: &Row,
-    passed: &Commit,
+    (row, answers): (&Row, &[Answer]),
+    fix: &Commit,
 ) -> Result<Option<Action>, Error> {
-    if !given(sql, row, passed)?.is_outdated(sql, row)? {
+    if !Results::of(sql, &row.finding, fix)?.standing(sql, row)?.is_owed {
         return Ok(None);
     }
-    let build = match commits.find(sql, passed)? {
+    if answers.iter().any(|answer| answer.is_later && answer.presence.is_none()) {
+        return Ok(Some(Action::Wait));
+    }
+    let build = match commits.find(sql, fix)? {
         Some((_, id, _)) => {
             sql.maybe("SELECT id FROM builds WHERE id = $1", values![id.as_str()])?
         }
         None => None,
     };
-    Ok(Some(match (build, &head.build) {
-        (Some(build), _) => Action::VerifyAgain(passed.clone(), build),
-        (None, Some(build)) => Action::VerifyAgain(head.commit.clone(), build.clone()),
-        (None, None) => Action::Announce,
-    }))
+    let (commit, build) = match (build, &head.build) {
+        (Some(build), _) => (fix.clone(), build),
+        (None, Some(build)) => (head.commit.clone(), build.clone()),
+        (None, None) => return Ok(Some(Action::Announce)),
+    };
+    let is_about_it = |answer: &&Answer| answer.is_later && answer.commit.id == commit.id;
+    let round = answers.iter().filter(is_about_it).count();
+    let accepted = Some(fix.clone());
+    Ok(Some(Action::Compare(Question { commit, build, is_later: true, accepted, round })))
 }
 
-/// A finding that is [seen late](Row::is_seen_late) stays closed while its fix is verified again.
+/// A finding that is [seen late](Row::is_seen_late) stays closed while its fix runs the late failures.
 fn review_fix(
     sql: &mut Sql,
     (commits, head): (&mut Commits<'_>, &Head),
     row: &Row,
     fix: &Commit,
 ) -> Result<Action, Error> {
-    let since = answers(sql, row)?.into_iter().filter(|it| it.is_later);
+    let answers = answers(sql, row)?;
+    let since = answers.iter().filter(|it| it.is_later);
     Ok(match since.skip_while(|it| it.commit.id != fix.id).last() {
         None => Action::Announce,
         Some(Answer { presence: None, .. }) => Action::Wait,
-        Some(Answer {
-            commit,
-            presence: Some(Presence::Absent | Presence::AbsentFromBranch),
-            ..
-        }) => second_look(sql, (commits, head), row, &commit)?.unwrap_or(Action::Uphold(commit)),
-        Some(Answer { commit, .. }) => Action::Reopen(commit),
+        Some(Answer { presence: Some(Presence::Absent | Presence::AbsentFromBranch), .. }) => {
+            run_the_rest(sql, (commits, head), (row, &answers), fix)?.unwrap_or(Action::Uphold)
+        }
+        Some(Answer { commit, .. }) => Action::Reopen(commit.clone()),
     })
 }
 
@@ -289,11 +289,11 @@ fn next_action(
     match latest {
         Some(Answer {
             commit,
-            presence: Some(it @ (Presence::Absent | Presence::AbsentFromBranch)),
+            presence: Some(Presence::Absent | Presence::AbsentFromBranch),
             ..
         }) => {
-            let close = Action::Close(commit.clone(), *it == Presence::Absent);
-            return Ok(second_look(sql, (commits, head), row, commit)?.unwrap_or(close));
+            let rest = run_the_rest(sql, (commits, head), (row, &answers), commit)?;
+            return Ok(rest.unwrap_or(Action::Close(commit.clone())));
         }
         Some(Answer { commit, .. }) if finding.unproven_on.as_ref() != Some(commit) => {
             return Ok(Action::NoteUnproven(commit.clone()));
@@ -312,7 +312,7 @@ fn next_action(
             Step::Try(commit) => {
                 let (commit, build) =
                     earlier.into_iter().find(|it| it.0 == commit).expect("it is one");
-                Action::Compare(commit, build, false)
+                Question::first(commit, build, false)
             }
         });
     }
@@ -321,7 +321,7 @@ fn next_action(
     let is_late = head.standing.is_some() && head.standing <= row.opened_after;
     Ok(match &head.build {
         Some(build) if !is_tried && (is_late || has_passed_a_recheck(sql, row, head)?) => {
-            Action::Compare(head.commit.clone(), build.clone(), true)
+            Question::first(head.commit.clone(), build.clone(), true)
         }
         _ => Action::Announce,
     })

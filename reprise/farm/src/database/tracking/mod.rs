@@ -10,9 +10,9 @@ mod bisection;
 mod branches;
 mod commits;
 mod comparisons;
-mod given;
 mod head;
 mod read;
+mod reruns;
 mod row;
 mod sightings;
 
@@ -20,6 +20,7 @@ pub(super) use ancestry::Ancestry;
 pub use announcements::Announcement;
 pub(super) use branches::{believed_source, followed, note_source};
 pub(super) use read::{fixes_on, latest_findings, verified_fix};
+pub(super) use reruns::Results;
 
 use crate::api::{FarmId, FindingChange, TrackedFinding};
 use crate::database::sql::{Sql, values};

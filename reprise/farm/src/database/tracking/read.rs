@@ -2,7 +2,7 @@
 
 use super::ancestry::Ancestry;
 use super::commits::Commits;
-use super::given::Given;
+use super::reruns::Results;
 use super::row::Row;
 use crate::api::{
     Commit, DAY, Day, FarmId, Filter, FindingSummary, Fix, Listing, Status, TrackedFinding,
@@ -11,8 +11,7 @@ use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error, read};
 use reprise_campaign::Label;
-use reprise_campaign::recheck::Covered;
-use reprise_driver::runner::BuildId;
+use reprise_campaign::recheck::AcceptedFix;
 use reprise_driver::triage::FindingId;
 use reprise_plan::Catalog;
 use std::collections::BTreeSet;
@@ -158,23 +157,23 @@ pub(in crate::database) fn fixes_on(
 }
 
 /// The build on which the farm has verified a finding's fix, if it did so after the campaign `seen_in`,
-/// and if this commit is known to contain that fix. It comes with the evidence that was run.
+/// and if this commit is known to contain that fix. It comes with its results.
 pub(in crate::database) fn verified_fix(
     sql: &mut Sql,
     (catalog, id): (&Catalog, &FindingId),
     seen_in: FarmId,
     (commit, ancestry): (&Commit, &mut Ancestry),
-) -> Result<Option<(BuildId, Covered)>, Error> {
+) -> Result<Option<AcceptedFix>, Error> {
     let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
                  WHERE id = $1 AND system = $2 AND closed > 0";
     for row in Row::read(sql, query, values![&*id.0, &*catalog.system])? {
-        if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = row.finding.fix
-            && seen_in <= after
+        if let Some(Fix { verified_on: Some((branch, fix)), after, .. }) = &row.finding.fix
+            && seen_in <= *after
             && ancestry.contains(sql, &commit.id, &fix.id)? == Some(true)
         {
-            let covered = Given::passed_by(sql, (&catalog.system, &branch), id, &fix)?.covered();
-            let commit = Commits::of(catalog, &branch).find(sql, &fix)?;
-            return Ok(commit.map(|(_, build, _)| (build, covered)));
+            let passes = Results::of(sql, &row.finding, fix)?.passes;
+            let commit = Commits::of(catalog, branch).find(sql, fix)?;
+            return Ok(commit.map(|(_, build, _)| AcceptedFix { build, passes }));
         }
     }
     Ok(None)

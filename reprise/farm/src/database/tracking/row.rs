@@ -29,7 +29,7 @@ pub(super) struct Row {
     /// The commit of the latest campaign that has had it since, and did not ignore it.
     #[serde(default)]
     counted_on: Option<String>,
-    /// Whether a commit before its fix has shown it since that was last compared with the evidence.
+    /// Whether it is closed, and its fix has yet to be given failures that were recorded later.
     #[serde(default)]
     pub is_seen_late: bool,
     users: BTreeMap<String, Had>,
@@ -232,7 +232,6 @@ impl Row {
         if let Some(Fix { verified_on, after, .. }) = &finding.fix {
             match verified_on {
                 Some((branch, fix)) if branch == seen.branch && is_outdated_by(fix)? => {
-                    self.is_seen_late = true;
                     return Ok(());
                 }
                 Some((branch, _))

@@ -55,6 +55,21 @@ impl Tracker<'_> {
                 _ => self.save(row)?,
             }
         }
+        self.note_late_failures(campaign, system)
+    }
+
+    /// A followed branch's fix must pass the failures of every branch, however late they come.
+    fn note_late_failures(&mut self, campaign: FarmId, system: &str) -> Result<(), Error> {
+        let query = "SELECT state FROM tracked_findings JOIN followed USING (system, branch)
+                     WHERE system = $2 AND closed > 0
+                     AND id IN (SELECT id FROM findings WHERE campaign = $1)";
+        for read in Row::read(self.sql, query, values![campaign, system])? {
+            let mut row = read.clone();
+            row.count_reruns(self.sql)?;
+            if row != read {
+                self.save(row)?;
+            }
+        }
         Ok(())
     }
 

@@ -6,6 +6,7 @@
 mod branches;
 mod leases;
 mod rechecks;
+mod reruns;
 mod to_8;
 mod verified;
 
@@ -30,6 +31,7 @@ pub(super) fn from_layout(sql: &mut Sql, layout: i64) -> Result<bool, Error> {
         sql.long_script(include_str!("to_11.sql"))?;
     }
     sql.long_script(include_str!("to_12.sql"))?;
+    reruns::upgrade(sql)?;
     if layout < 9 {
         leases::upgrade(sql)?;
         if layout == 7 {

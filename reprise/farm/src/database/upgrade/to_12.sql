@@ -4,3 +4,15 @@
 
 -- Waits for a coordinator of the earlier version to end its transaction.
 UPDATE farm SET layout = 12;
+
+-- `reruns.rs` fills this.
+DROP TABLE IF EXISTS reruns;
+CREATE TABLE reruns (
+    campaign     BIGINT NOT NULL,
+    occurrence   TEXT NOT NULL,
+    failures     BIGINT NOT NULL,
+    unrun        BIGINT NOT NULL,
+    is_elsewhere BIGINT NOT NULL,
+    seeds        BYTEA NOT NULL,
+    PRIMARY KEY (campaign, occurrence)
+);

@@ -7,7 +7,7 @@ use crate::api::{FarmId, Presence};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Job, JobKind};
 use crate::database::{Error, read};
-use reprise_campaign::recheck::{Covered, OnFarm};
+use reprise_campaign::recheck::{OnFarm, Passes};
 use reprise_campaign::{Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -43,7 +43,7 @@ fn upgrade_jobs(sql: &mut Sql) -> Result<(), Error> {
         let Ok(old) = serde_json::from_str::<RecheckTask>(&text) else { continue };
         if let Some(on_farm) = verified_by_owner(sql, campaign, (&finding, seen_in), &old.gone_on)?
         {
-            let new = RecheckTask { verified: Some(Covered::default()), on_farm, ..old };
+            let new = RecheckTask { verified: Some(Passes::default()), on_farm, ..old };
             sql.change("UPDATE jobs SET subject = $2 WHERE id = $1", values![id, Json(new)]);
         }
     }

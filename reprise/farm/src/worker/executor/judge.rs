@@ -6,7 +6,7 @@ use super::process::{LeaseError, Report};
 use crate::api::{Comparison, End, Presence};
 use reprise_campaign::RecheckTask;
 use reprise_campaign::recheck::{FixCheck, PlanSource, RecordedFailures, RecordedPlans};
-use reprise_driver::runner::{Build, RunError};
+use reprise_driver::runner::{Build, BuildId, RunError};
 use reprise_driver::triage::{BugOrigin, BuildOracle, Change, TriageError, Verdict};
 use reprise_plan::FailureKind;
 use std::time::Duration;
@@ -48,19 +48,27 @@ fn on_earlier(change: Change<'_>, task: &RecheckTask) -> Result<Presence, Triage
 fn on_later(
     [old, new]: [&BuildOracle; 2],
     [before, after]: [&Build; 2],
-    Comparison { finding: task, elsewhere, .. }: &Comparison,
+    Comparison { finding: task, elsewhere, is_accepted, .. }: &Comparison,
 ) -> Result<Presence, TriageError> {
     let RecheckTask { finding, profile, sample, seen_on, .. } = task;
     let (plan, former, first) = (&finding.plan, Some(&finding.failure), fastrand::u64(..1 << 62));
-    let source = PlanSource {
-        total: sample.iter().map(RecordedFailures::runs).sum(),
-        pages: &mut sample.iter().cloned(),
-        // The worker has had every other build expand its own seeds.
-        builds: &|id| (id == before.id()).then(|| before.clone()),
-        optional: elsewhere,
+    let total = sample.iter().map(RecordedFailures::runs).sum();
+    // The worker has had every other build expand its own seeds.
+    let builds = &|id: &BuildId| (id == before.id()).then(|| before.clone());
+    let [first_pages, pages] = &mut [(); 2].map(|()| sample.iter().cloned());
+    let [mut at_first, mut recorded] = [first_pages, pages].map(|pages| {
+        let source = PlanSource { total, pages, builds, optional: elsewhere };
+        RecordedPlans::new(source, (plan, former), after)
+    });
+    let absent = |recorded: &RecordedPlans<'_>| match recorded.left_out() {
+        0 => Presence::Absent,
+        _ => Presence::AbsentFromBranch,
     };
-    let mut recorded = RecordedPlans::new(source, (plan, former), after);
     let has_shown_it = seen_on.iter().any(|(build, _)| build == after.id());
+    // A failure among them may be another bug's, which only the whole procedure can tell.
+    if *is_accepted && !has_shown_it && at_first.all_pass(plan, new)? {
+        return Ok(absent(&at_first));
+    }
     let check = FixCheck {
         plan,
         former,
@@ -75,8 +83,7 @@ fn on_later(
     };
     Ok(match check.conclude(&mut recorded)?.seen.verdict {
         Verdict::NotFixed => Presence::Present,
-        Verdict::Fixed if recorded.left_out() > 0 => Presence::AbsentFromBranch,
-        Verdict::Fixed => Presence::Absent,
+        Verdict::Fixed => absent(&recorded),
         Verdict::Inconclusive => Presence::Undecided,
     })
 }

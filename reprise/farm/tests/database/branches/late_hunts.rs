@@ -5,6 +5,9 @@ use reprise_campaign::IgnoredFinding;
 
 on_both_databases!(
     a_failure_that_comes_after_a_fix_is_verified_too,
+    a_late_failure_of_another_branch_undoes_a_fix_unless_it_passes_there,
+    a_failure_that_the_first_job_had_no_room_for_keeps_a_finding_open,
+    a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_it_ends,
     a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing,
     a_slow_hunt_of_a_branch_that_has_the_fix_reopens_the_finding_there,
     a_second_name_is_not_announced_for_want_of_a_shrunk_plan,
@@ -204,7 +207,9 @@ fn a_failure_that_comes_after_a_fix_is_verified_too(database: TestDatabase) {
     team.news();
     team.hunt("ann", 4, "main");
     team.work();
-    assert_eq!((team.failures_judged, team.news()), (4, vec![]));
+    // The fix has passed the first two already.
+    assert_eq!((&team.judged[3..], &team.given[3..]), (&[8, 8][..], &[vec![0, 7], vec![0, 7]][..]));
+    assert_eq!(team.news(), [""; 0]);
     assert!(team.on("main").fix.is_some());
 
     team.worker.presence = |_| Presence::Present;
@@ -228,6 +233,65 @@ impl Team {
         }
         panic!("no such lease came");
     }
+}
+
+fn a_late_failure_of_another_branch_undoes_a_fix_unless_it_passes_there(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    team.news();
+    team.hunt("ann", 4, "topic");
+    team.work();
+    assert_eq!((&team.judged[3..], team.news()), (&[8, 8][..], vec![]));
+    assert_eq!(team.on("main").fix.unwrap().failures_not_rerun, 0);
+
+    team.worker.presence = |_| Presence::Present;
+    team.hunt("ann", 3, "topic");
+    team.work();
+    assert_eq!((team.on("main").fix, team.on("main").unproven_on), (None, Some(commit(8))));
+}
+
+fn a_failure_that_the_first_job_had_no_room_for_keeps_a_finding_open(database: TestDatabase) {
+    let mut team = with_many_failures(database);
+    team.submit("lead", 8, |it, source| {
+        (it.priority, source.is_standing) = (Priority::Background, true);
+    });
+    team.worker = team.pause_at(|task| matches!(task, Task::Judge(it) if it.is_accepted));
+    assert_eq!(team.on("main").fix, None);
+    team.worker.presence = |_| Presence::Present;
+    team.work();
+    assert_eq!((team.on("main").fix, team.on("main").unproven_on), (None, Some(commit(8))));
+}
+
+fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_it_ends(
+    database: TestDatabase,
+) {
+    let mut team = with_a_finding(database);
+    let endless = team.submit("ann", 4, |it, source| {
+        (it.goal.seeds, source.branch) = ("0..1000000000".parse().unwrap(), "topic".into());
+    });
+    team.push(8);
+    team.work();
+    assert!(team.on("main").fix.is_some());
+    let jobs = team.judged.len();
+
+    let mut finder = [FakeWorker::new("finder", never)];
+    let failed_before = team.farm.status(endless).seeds_failed;
+    while team.on("main").fix.unwrap().failures_not_rerun == 0 {
+        team.farm.round(&mut finder);
+        finder[0].symptom = match finder[0].leases.front() {
+            Some((lease, _)) if lease.campaign == endless => sevenths,
+            _ => never,
+        };
+        assert!(team.farm.status(endless).seeds_failed < failed_before + 10_000);
+    }
+    team.work();
+    assert_eq!(team.judged.len(), jobs);
+
+    team.farm.db.cancel(&user("ann"), endless).unwrap();
+    team.farm.pass(2 * LEASE_LIFE);
+    (0..2).for_each(|_| team.work());
+    assert!(team.judged.len() > jobs);
+    assert_eq!(team.on("main").fix.unwrap().failures_not_rerun, 0);
 }
 
 fn a_failure_that_comes_while_a_fix_is_verified_keeps_it_from_closing(database: TestDatabase) {

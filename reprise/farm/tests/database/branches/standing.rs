@@ -1,10 +1,13 @@
 //! A branch's standing hunt: which commit it moves to, and whose it is.
 
 use super::*;
+use reprise_campaign::RecheckTask;
 
 on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
     a_users_hunts_end_with_their_last_token,
+    a_standing_hunt_runs_every_failure_of_a_closed_finding_and_other_hunts_a_sample,
+    only_a_commit_that_contains_a_colleagues_finding_runs_its_failures,
     only_its_owner_replaces_a_standing_hunt,
     a_standing_hunt_keeps_to_its_package,
     a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options,
@@ -121,5 +124,41 @@ fn a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options(databa
         assert!(standing.owner == "lead" && report.properties.is_empty());
         let ignored = Vec::from_iter(report.ignore.into_iter().map(|it| it.symptom));
         assert_eq!(ignored, ["a".into(), number.to_string()]);
+    }
+}
+
+/// The recheck that a campaign's worker is given first.
+fn first_recheck(team: &mut Team, campaign: FarmId) -> RecheckTask {
+    let query = format!("SELECT subject FROM jobs WHERE campaign = {} LIMIT 1", campaign.0);
+    serde_json::from_str(&team.farm.database.text(&query)).unwrap()
+}
+
+fn a_standing_hunt_runs_every_failure_of_a_closed_finding_and_other_hunts_a_sample(
+    database: TestDatabase,
+) {
+    let mut team = with_a_finding(database);
+    team.push(8);
+    let hunt = team.submit("ann", 7, |_, source| {
+        (source.commit, source.parents) = (commit(20), line(&[20, 8, 5]));
+    });
+    team.farm.db.follow_branches().unwrap();
+    let standing = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
+    for (campaign, backlog) in [(hunt, 0), (standing, 2)] {
+        let task = first_recheck(&mut team, campaign);
+        assert_eq!((task.failures().count(), task.backlog.runs()), (2, backlog));
+        assert_eq!(task.gone_on, Some(build_of(8).0));
+    }
+}
+
+fn only_a_commit_that_contains_a_colleagues_finding_runs_its_failures(database: TestDatabase) {
+    let mut team = with_a_finding(database);
+    for (history, failures) in [(&[20, 5, 4][..], &[2][..]), (&[21, 4], &[])] {
+        let id = team.submit("bob", 6, |_, source| {
+            source.branch = "topic".into();
+            (source.commit, source.parents) = (commit(history[0]), line(history));
+        });
+        team.work();
+        let rechecks = team.farm.db.results(id).unwrap().rechecks;
+        assert_eq!(Vec::from_iter(rechecks.iter().map(|recheck| recheck.rerun)), failures);
     }
 }

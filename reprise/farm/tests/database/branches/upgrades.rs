@@ -10,7 +10,7 @@ on_both_databases!(
 /// Takes away what that layout did not have.
 fn go_back_to_layout_10(team: &Team) {
     team.farm.database.execute(
-        r#"ALTER TABLE comparisons DROP COLUMN covered; DROP TABLE heads; DROP TABLE ancestry;
+        r#"DROP TABLE reruns; DROP TABLE heads; DROP TABLE ancestry;
            UPDATE farm SET layout = 10;
            UPDATE rechecks SET still_fails = 0 WHERE recheck NOT LIKE '%"gone_on":null%';
            UPDATE rechecks SET recheck =
