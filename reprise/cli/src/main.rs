@@ -14,6 +14,7 @@ mod gate;
 mod ignored;
 mod installation;
 mod jobs;
+mod kept_runs;
 mod lines;
 mod profile;
 mod search_choice;

@@ -7,8 +7,8 @@ use anyhow::Result;
 use reprise_driver::runner::Build;
 use reprise_driver::triage::{Allowance, BuildOracle};
 use reprise_farm::Loan;
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread::JoinHandle;
 use std::time::Duration;
 
@@ -33,12 +33,27 @@ impl Effort {
     }
 }
 
+/// More words for the line of progress.
+#[derive(Clone, Default)]
+pub struct Remark(Arc<Mutex<String>>);
+
+impl Remark {
+    pub fn set(&self, words: String) {
+        *self.0.lock().expect("nothing panics while holding it") = format!("; {words}");
+    }
+
+    fn get(&self) -> String {
+        self.0.lock().expect("nothing panics while holding it").clone()
+    }
+}
+
 /// Shows the progress of its oracles until it is dropped: by a spinner in a terminal, and otherwise by
 /// a line now and then.
 pub struct Triage {
     jobs: Jobs,
     allowance: Arc<Allowance>,
     loan: Option<Arc<Loan>>,
+    pub remark: Remark,
     display: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
@@ -46,11 +61,14 @@ impl Triage {
     pub fn begin(doing: &'static str, what: String, jobs: Jobs, allowance: Allowance) -> Triage {
         let (allowance, (stop, stopped)) = (Arc::new(allowance), mpsc::channel());
         let watched = allowance.clone();
+        let remark = Remark::default();
+        let shown = remark.clone();
         let display = std::thread::spawn(move || {
             let (spinner, mut next_line) = (show::spinner(doing, what.clone()), FIRST_LINE);
             while stopped.recv_timeout(TICK) == Err(RecvTimeoutError::Timeout) {
                 let ((runs, cpu), elapsed) = (watched.used(), spinner.elapsed());
                 let line = format!("{what}: {}, {} of CPU", counted(runs, "run"), show::time(cpu));
+                let line = line + &shown.get();
                 if spinner.is_hidden() && elapsed >= next_line {
                     next_line = elapsed + elapsed.min(LONGEST_SILENCE);
                     note(format_args!("{doing:>12} {line}"));
@@ -58,7 +76,7 @@ impl Triage {
                 spinner.set_message(line);
             }
         });
-        Triage { jobs, allowance, loan: None, display: Some((stop, display)) }
+        Triage { jobs, allowance, loan: None, remark, display: Some((stop, display)) }
     }
 
     /// The same, but it also uses the cores of this loan.

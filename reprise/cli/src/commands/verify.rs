@@ -4,6 +4,7 @@ use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
 use crate::evidence::AllEvidence;
 use crate::farm::{ALL_CORES, Farm, FarmChoice};
+use crate::kept_runs::{Keeping, KeptRuns};
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::triage::Effort;
@@ -16,8 +17,8 @@ use reprise_campaign::recheck::{
 use reprise_campaign::{Finding, StoredFinding};
 use reprise_driver::runner::{Build, BuildId, Input, Runner};
 use reprise_driver::triage::{
-    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
-    Tally, TriageError, Verdict, Verification, harden,
+    Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source, Tally,
+    TriageError, Verdict, Verification, harden,
 };
 use reprise_plan::{Failure, FailureKind, Plan};
 use serde_json::{Value, json};
@@ -100,11 +101,15 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let borrow = |farm: &Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
     let loan = farm.as_ref().and_then(borrow);
     let triage = args.effort.begin("Verifying", named.to_string()).borrowing(loan);
-    let oracle = |build: &Build| -> Result<BuildOracle> {
+    let kept_in = state.directory().join("verify").join(format!("{name}.runs"));
+    let kept = KeptRuns::open(kept_in, triage.remark.clone())?;
+    let oracle = |build: &Build, is_new| -> Result<Keeping<'_>> {
         let oracle = triage.oracle(build)?;
-        Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })
+        let oracle = if was_nondeterministic { oracle.running_twice() } else { oracle };
+        Ok(kept.keeping((build, oracle), is_new, !was_nondeterministic))
     };
-    let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
+    let old = before.as_ref().map(|build| oracle(build, false)).transpose()?;
+    let new = oracle(&after, true)?;
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
     let system = match (&stored, old) {
         (Some(seen), _) => Some(cx.state()?.campaign(seen.campaign)?.catalog.system),
@@ -157,6 +162,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         concluded.with_context(|| named.to_string())?;
     unread.map_or(Ok(()), Err)?;
     let runs_on_farm = triage.runs_on_farm();
+    let (runs_made, _) = triage.used();
     drop(triage);
     if let Some(error) = fresh_error {
         note(format_args!("note: no more fresh seeds were tried: {error}"));
@@ -193,6 +199,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
              with a list of skipped commits, the bug came at or before the first bad one.",
         );
     }
+    answer.json["runs_made"] = runs_made.into();
     answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = (not_rerun + left_out).into();
     if left_out > 0 {
@@ -226,6 +233,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         }));
     }
     answer.json["other_failures"] = others.into();
+    if !seen.was_stopped {
+        kept.discard();
+    }
     Ok(answer)
 }
 
@@ -297,6 +307,7 @@ fn answer(
         "runs": seen.after.variations + 1 + seen.stretched + seen.seeds,
         "stretched_variations": seen.stretched,
         "seeds": seen.seeds,
+        "comparison": seen.before.as_ref().map(|_| seen.counts),
         "changed_check": seen.changed_check,
         "violation": seen.counterexample.as_ref().map(|it| &it.failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
@@ -313,7 +324,11 @@ fn answer(
             show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
         ]);
     }
-    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen, gap));
+    let counts = match seen.before {
+        Some(_) => show::paragraph(&format!("Compared: {}.", seen.counts)),
+        None => String::new(),
+    };
+    let text = format!("{}\n{table}{counts}\n{}", style(named).bold(), conclusion(seen, gap));
     let exit = match seen.verdict {
         Verdict::Fixed => Exit::Clean,
         Verdict::NotFixed => Exit::for_failures(seen.counterexample.iter().map(|it| &it.failure)),
@@ -419,7 +434,8 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
             grouped(seen.unswept as u64)
         ),
         (None, _) if seen.was_stopped => {
-            "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()
+            "Nothing fails so far, but the budget is spent. Run the same command again to go on."
+                .into()
         }
         (None, _) if let Some(gap) = gap => gap,
         (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(

@@ -60,6 +60,28 @@ fn a_fix_is_verified_against_the_old_build_and_saved_as_a_regression() {
 }
 
 #[test]
+fn verify_goes_on_where_it_was_stopped_and_comes_to_the_same_verdict() {
+    let workdir = Workdir::new();
+    let old = workdir.plant("old", &["0..10000/2/fresh_reads/stale/An old answer."]);
+    let id = workdir.json(1, &format!("hunt {old} --seeds 0..40 -j1"))["findings"][0]["id"].take();
+    workdir.plant("clean", &[]);
+    let verify = format!("verify {} --build ./clean --seeds 512 -j1", text(&id));
+    let kept = workdir.path(&format!(".reprise/verify/{}.runs", text(&id)));
+    let whole = workdir.json(0, &verify);
+    assert!(!kept.exists());
+
+    let stopped = workdir.json(3, &format!("{verify} --budget 0.02"));
+    let resumed = workdir.json(0, &verify);
+    let [first, rest, all] =
+        [&stopped, &resumed, &whole].map(|answer| number(&answer["runs_made"]));
+    assert!(first > 0 && first + rest <= all, "{first} + {rest} of {all}");
+    for field in ["verdict", "comparison", "runs"] {
+        assert_eq!(resumed[field], whole[field]);
+    }
+    assert!(number(&whole["comparison"]["before_only"]) >= 20, "{whole:#}");
+}
+
+#[test]
 fn a_looser_check_is_no_fix_unless_the_user_vouches_for_it() {
     let workdir = Workdir::new();
     let id = first_finding(&workdir)["id"].take();

@@ -319,11 +319,15 @@ fn two_bugs_with_one_symptom_take_the_name_of_the_one_that_the_user_met_first() 
 fn a_hunt_fails_while_a_colleagues_failure_on_a_followed_branch_still_does() {
     let cluster = Cluster::on_sqlite();
     let (_worker, bob) = (cluster.work("east"), cluster.make_token("colleague", "user"));
-    let [old, clean] = [("old", &[ALWAYS][..]), ("clean", &[])]
-        .map(|(name, bugs)| cluster.workdir.plant(name, bugs));
-    let follow = "--seeds 15..16 --branch main --commit aaaaaaa --follow --blind --state bob";
-    cluster.start_as(&bob, &format!("hunt {old} {follow}")).finish().json(1);
-    wait_until(|| cluster.json(0, "findings --branch main")["findings"][0]["shrunk"] == true);
+    let bugs = [14, 15].map(|seed| cluster.workdir.lot(seed));
+    let bugs = bugs.map(|lot| ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1)));
+    let old = cluster.workdir.plant("old", &[&bugs[0], &bugs[1]]);
+    let clean = cluster.workdir.plant("clean", &[]);
+    for options in ["--seeds 14..16", "--follow --blind --budget 0.01"] {
+        let hunt = format!("hunt {old} {options} --branch main --commit aaaaaaa --state bob");
+        cluster.start_as(&bob, &hunt).finish().json(1);
+    }
+    wait_until(|| !list(&cluster.json(0, "findings --branch main")["findings"]).is_empty());
 
     let on_top = "--seeds 0..1 --branch topic --commit aaaaaaa";
     cluster.json(0, &format!("hunt {clean} {on_top}"));

@@ -104,6 +104,20 @@ impl World {
             }
         }
     }
+
+    /// One failure of a closed finding comes back. Its user has so few that a spot check runs them all.
+    fn close_and_bring_back(&mut self, name: &str, is_state_kept: bool) {
+        let old = self.cluster.workdir.plant("old", &[ALWAYS]);
+        self.ask(name, &format!("hunt {old} --seeds 810..820"), &["failed"]);
+        let whole = self.fix("whole", &BTreeSet::new());
+        self.ask(name, &format!("verify {} --build ./whole --seeds 0", self.finding), &["fixed"]);
+        self.ask(name, &format!("hunt {whole} --seeds {LUCKY:?}"), &["passed"]);
+        if !is_state_kept {
+            self.users.get_mut(name).unwrap().state = format!("{name}-last");
+        }
+        let back = self.fix("back", &(810..820).collect());
+        self.ask(name, &format!("hunt {back} --seeds {LUCKY:?}"), &["failed"]);
+    }
 }
 
 fn check(seed: u64) {
@@ -113,9 +127,11 @@ fn check(seed: u64) {
         let (token, state) = (cluster.make_token(name, "user"), format!("{name}-first"));
         (name, User { token, state, open: BTreeSet::new(), recorded: BTreeSet::new() })
     };
-    let (users, rng) = (["ann", "bob"].map(user).into(), fastrand::Rng::with_seed(seed));
+    let users = ["ann", "bob", "cy"].map(user).into();
+    let rng = fastrand::Rng::with_seed(reprise_plan::salted(seed));
     let mut world = World { cluster, rng, users, finding: String::new() };
     (0..STEPS).for_each(|number| world.step(number));
+    world.close_and_bring_back("cy", seed.is_multiple_of(2));
 }
 
 #[test]

@@ -8,7 +8,7 @@ mod upgrades;
 
 use crate::farm::*;
 use crate::findings::verified_tasks;
-use reprise_campaign::Label;
+use reprise_campaign::{Label, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_farm::api::{
     Cause, Commit, Ending, FarmId, Filter, FindingChange, Presence, Priority, Source, Submission,
@@ -177,6 +177,12 @@ impl Team {
 
     fn head(&self) -> String {
         self.farm.db.overview().unwrap().branches.remove(0).head.unwrap().id
+    }
+
+    /// The recheck of a campaign that has just been submitted.
+    fn waiting_recheck(&self, campaign: FarmId) -> RecheckTask {
+        let query = format!("SELECT subject FROM jobs WHERE campaign = {} LIMIT 1", campaign.0);
+        serde_json::from_str(&self.farm.database.text(&query)).unwrap()
     }
 
     /// The commits that have standing hunts under way.

@@ -10,7 +10,7 @@ use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::parallel::run_all;
-use crate::triage::{Difference, FailureType, Oracle, TriageError};
+use crate::triage::{Counts, Difference, FailureType, Oracle, Pair, TriageError, compare};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -130,14 +130,18 @@ impl<'a> Comparison<'a> {
 
     /// Runs more plans on both builds, and returns their trials.
     pub fn run(&mut self, plans: Vec<Plan>) -> Result<&[Trial], TriageError> {
-        let old = self.before.map(|oracle| run_all(oracle, &plans)).transpose()?;
-        let new = run_all(self.after, &plans)?;
-        self.cpu += new.cpu + old.as_ref().map_or(Duration::ZERO, |batch| batch.cpu);
-        let (first, mut old) = (self.trials.len(), old.into_iter().flat_map(|batch| batch.runs));
-        for (plan, new) in plans.into_iter().zip(new.runs) {
+        let first = self.trials.len();
+        let Some(before) = self.before else {
+            let batch = run_all(self.after, &plans)?;
+            self.cpu += batch.cpu;
+            plans.into_iter().zip(batch.runs).for_each(|(plan, new)| self.add(plan, None, new));
+            return Ok(&self.trials[first..]);
+        };
+        let compared = compare(before, self.after, plans, u64::MAX)?;
+        self.cpu += compared.cpu;
+        for Pair { plan, before: old, after: new } in compared.pairs {
             // A plan that the new build refuses cannot speak for the fix, whatever it did before.
-            let old = old.next().flatten().filter(|_| new.is_some());
-            self.add(plan, old, new);
+            self.add(plan, old.filter(|_| new.is_some()), new);
         }
         Ok(&self.trials[first..])
     }
@@ -232,11 +236,14 @@ impl<'a> Comparison<'a> {
         let before = self.before.map(|_| self.tally(|trial| &trial.before, is_catch));
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
+        let mut counts = Counts::default();
+        for Trial { before, after, .. } in &self.trials[1..] {
+            counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
+        }
         let is_identified = self.original.is_some();
         let unchecked_property = self.unchecked_property();
-        let is_proven = is_identified
-            && unchecked_property.is_none()
-            && before.as_ref().is_some_and(|before| before.failed >= CATCHES_NEEDED);
+        let is_proven =
+            is_identified && unchecked_property.is_none() && counts.before_only >= CATCHES_NEEDED;
         Verification {
             verdict: match (&against, &doubtful) {
                 (Some(_), _) => Verdict::NotFixed,
@@ -249,6 +256,7 @@ impl<'a> Comparison<'a> {
             was_stopped: false,
             before,
             after: self.tally(|trial| &trial.after, is_counted),
+            counts,
             counterexample: against.or(doubtful),
             fails_in_the_same_runs: self.fails_in_the_same_runs(),
             stretched: 0,

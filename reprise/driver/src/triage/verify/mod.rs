@@ -33,7 +33,7 @@ mod twins;
 mod unchecked;
 mod unreported;
 
-use crate::triage::{Difference, FailureType, Oracle, TriageError};
+use crate::triage::{Counts, Difference, FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison, Observed};
 use extended::ExtendedSearch;
 use population::Population;
@@ -69,6 +69,8 @@ pub struct Verification {
     pub before: Option<Tally>,
     /// The runs of the build in question.
     pub after: Tally,
+    /// The variations that showed the bug on one build, on the other and on both.
+    pub counts: Counts,
     /// The failure that speaks against the fix, if any does.
     pub counterexample: Option<Counterexample>,
     /// Whether the new build has the symptom in the very same runs as the old, and in no others. It then

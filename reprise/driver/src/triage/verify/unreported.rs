@@ -6,8 +6,9 @@
 
 use super::comparison::{Comparison, has_become_common};
 use super::{Counterexample, Source, VARIATIONS_MIN, Verdict, Verification};
-use crate::triage::parallel::{Batch, run_all};
-use crate::triage::{FailureType, TriageError};
+use crate::runner::Run;
+use crate::triage::parallel::Batch;
+use crate::triage::{FailureType, Pair, TriageError};
 use reprise_plan::{IgnoredSymptom, Plan, Reporting};
 use std::collections::BTreeMap;
 
@@ -25,19 +26,22 @@ pub(super) fn compare(
     let report =
         Reporting { ignore: vec![IgnoredSymptom { property, symptom }], ..Reporting::default() };
     let widen = |plan: &Plan| Plan { report: report.clone(), ..plan.clone() };
-    let plans: Vec<_> = trials.iter().take(VARIATIONS_MIN).map(|it| widen(&it.plan)).collect();
-    let (old, new) = (run_all(before, &plans)?, run_all(*after, &plans)?);
-    seen.cpu += old.cpu + new.cpu;
+    let plans = trials.iter().take(VARIATIONS_MIN).map(|it| widen(&it.plan));
+    let compared = crate::triage::compare(before, *after, plans, u64::MAX)?;
+    seen.cpu += compared.cpu;
 
-    let (old_counts, new_counts) = (count(&old), count(&new));
+    let counts_of = |failure| {
+        let wanted = Some(FailureType::of(failure));
+        compared.counts(|run: &Run| run.failure.as_ref().map(FailureType::of) == wanted)
+    };
     // No run gets past a crash, so what follows it in the new build may have been there all along.
-    let is_comparable = !old_counts.contains_key(&FailureType::of(original));
-    for (plan, run) in plans.into_iter().zip(new.runs) {
-        let Some(failure) = run.and_then(|run| run.failure) else { continue };
-        let failure_type = FailureType::of(&failure);
-        let old_count = old_counts.get(&failure_type).copied().unwrap_or(0);
-        if has_become_common(old_count, new_counts[&failure_type]) {
-            let is_new = old_count == 0 && is_comparable;
+    let is_comparable = counts_of(original).before() == 0;
+    for Pair { plan, after: run, .. } in &compared.pairs {
+        let Some(failure) = run.as_ref().and_then(|run| run.failure.as_ref()) else { continue };
+        let counts = counts_of(failure);
+        if has_become_common(counts.before(), counts.after()) {
+            let (plan, failure) = (plan.clone(), failure.clone());
+            let is_new = counts.before() == 0 && is_comparable;
             seen.verdict = if is_new { Verdict::NotFixed } else { Verdict::Inconclusive };
             seen.counterexample =
                 Some(Counterexample { plan, failure, source: Source::Unreported });

@@ -28,6 +28,10 @@ impl Team {
         id
     }
 
+    fn label_in(&self, campaign: FarmId) -> Label {
+        self.farm.db.results(campaign).unwrap().rechecks[0].label()
+    }
+
     fn rerun_by(&self, id: FarmId) -> u64 {
         self.farm.db.results(id).unwrap().rechecks[0].rerun
     }
@@ -119,7 +123,8 @@ fn a_merge_keeps_the_fix_of_its_second_parent(database: TestDatabase) {
         source.parents.insert(commit(21).id, vec![commit(20).id, commit(8).id]);
     });
     team.work();
-    assert_eq!((team.head(), team.news(), team.rerun_by(id)), (commit(21).id, vec![], 0));
+    assert_eq!((team.head(), team.news(), team.rerun_by(id)), (commit(21).id, vec![], 2));
+    assert_eq!(team.label_in(id), Label::Gone);
 }
 
 fn a_commit_that_may_lack_a_fix_is_rechecked_in_full(database: TestDatabase) {
@@ -127,6 +132,7 @@ fn a_commit_that_may_lack_a_fix_is_rechecked_in_full(database: TestDatabase) {
     let id = team.job(6, &[21, 20], (21, 101));
     let standing = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
     assert_eq!((team.rerun_by(id), team.rerun_by(standing), team.news()), (2, 2, vec![]));
+    assert_eq!([id, standing].map(|id| team.label_in(id)), [Label::NotReproduced; 2]);
 }
 
 fn a_fix_closes_nothing_on_a_branch_that_has_it_and_fails(database: TestDatabase) {

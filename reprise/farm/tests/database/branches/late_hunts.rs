@@ -2,6 +2,7 @@
 
 use super::*;
 use reprise_campaign::IgnoredFinding;
+use reprise_farm::api::Fix;
 
 on_both_databases!(
     a_failure_that_comes_after_a_fix_is_verified_too,
@@ -207,8 +208,8 @@ fn a_failure_that_comes_after_a_fix_is_verified_too(database: TestDatabase) {
     team.news();
     team.hunt("ann", 4, "main");
     team.work();
-    // The fix has passed the first two already.
-    assert_eq!((&team.judged[3..], &team.given[3..]), (&[8, 8][..], &[vec![0, 7], vec![0, 7]][..]));
+    // Each of the two hunts has had these seeds, on a build of its own.
+    assert_eq!(team.given[3..].concat(), [0, 7, 0, 7]);
     assert_eq!(team.news(), [""; 0]);
     assert!(team.on("main").fix.is_some());
 
@@ -241,7 +242,7 @@ fn a_late_failure_of_another_branch_undoes_a_fix_unless_it_passes_there(database
     team.news();
     team.hunt("ann", 4, "topic");
     team.work();
-    assert_eq!((&team.judged[3..], team.news()), (&[8, 8][..], vec![]));
+    assert_eq!((team.given[3..].concat(), team.news()), (vec![0, 7, 0, 7], vec![]));
     assert_eq!(team.on("main").fix.unwrap().failures_not_rerun, 0);
 
     team.worker.presence = |_| Presence::Present;
@@ -269,28 +270,27 @@ fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_
     let endless = team.submit("ann", 4, |it, source| {
         (it.goal.seeds, source.branch) = ("0..1000000000".parse().unwrap(), "topic".into());
     });
-    team.push(8);
-    team.work();
-    assert!(team.on("main").fix.is_some());
-    let jobs = team.judged.len();
-
-    let mut finder = [FakeWorker::new("finder", never)];
-    let failed_before = team.farm.status(endless).seeds_failed;
-    while team.on("main").fix.unwrap().failures_not_rerun == 0 {
-        team.farm.round(&mut finder);
-        finder[0].symptom = match finder[0].leases.front() {
-            Some((lease, _)) if lease.campaign == endless => sevenths,
-            _ => never,
-        };
-        assert!(team.farm.status(endless).seeds_failed < failed_before + 10_000);
-    }
-    team.work();
-    assert_eq!(team.judged.len(), jobs);
+    // This worker finds ever more failures for that hunt, and does all other work too.
+    team.worker.symptom = never;
+    let round = |team: &mut Team| {
+        if let Some((lease, _)) = team.worker.leases.front() {
+            team.worker.symptom = if lease.campaign == endless { sevenths } else { never };
+        }
+        team.farm.round(std::slice::from_mut(&mut team.worker));
+        team.farm.db.follow_branches().unwrap();
+        team.on("main").fix
+    };
+    team.submit("ci", 8, |_, _| {});
+    (0..500).find_map(|_| round(&mut team)).expect("it was held up for ever");
+    let jobs = |team: &Team| team.farm.database.text("SELECT '' || count(*) FROM comparisons");
+    let jobs_at_first = jobs(&team);
+    let lacks_some = |fix: Fix| fix.failures_not_rerun > 0;
+    assert_eq!((0..50).filter_map(|_| round(&mut team)).last().map(lacks_some), Some(true));
+    assert_eq!(jobs(&team), jobs_at_first);
 
     team.farm.db.cancel(&user("ann"), endless).unwrap();
     team.farm.pass(2 * LEASE_LIFE);
     (0..2).for_each(|_| team.work());
-    assert!(team.judged.len() > jobs);
     assert_eq!(team.on("main").fix.unwrap().failures_not_rerun, 0);
 }
 

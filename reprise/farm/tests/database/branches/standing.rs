@@ -1,7 +1,6 @@
 //! A branch's standing hunt: which commit it moves to, and whose it is.
 
 use super::*;
-use reprise_campaign::RecheckTask;
 
 on_both_databases!(
     a_standing_hunt_moves_to_the_latest_commit_and_to_no_other_build,
@@ -127,12 +126,6 @@ fn a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options(databa
     }
 }
 
-/// The recheck that a campaign's worker is given first.
-fn first_recheck(team: &mut Team, campaign: FarmId) -> RecheckTask {
-    let query = format!("SELECT subject FROM jobs WHERE campaign = {} LIMIT 1", campaign.0);
-    serde_json::from_str(&team.farm.database.text(&query)).unwrap()
-}
-
 fn a_standing_hunt_runs_every_failure_of_a_closed_finding_and_other_hunts_a_sample(
     database: TestDatabase,
 ) {
@@ -144,7 +137,7 @@ fn a_standing_hunt_runs_every_failure_of_a_closed_finding_and_other_hunts_a_samp
     team.farm.db.follow_branches().unwrap();
     let standing = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
     for (campaign, backlog) in [(hunt, 0), (standing, 2)] {
-        let task = first_recheck(&mut team, campaign);
+        let task = team.waiting_recheck(campaign);
         assert_eq!((task.failures().count(), task.backlog.runs()), (2, backlog));
         assert_eq!(task.gone_on, Some(build_of(8).0));
     }

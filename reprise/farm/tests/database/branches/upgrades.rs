@@ -90,4 +90,7 @@ fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) 
     assert!(team.on("main").fix.is_some());
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
     assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
+    // They are due, and no mere spot check.
+    let id = team.submit("ann", 8, |_, _| {});
+    assert_eq!(team.waiting_recheck(id).backlog.runs(), 2);
 }
