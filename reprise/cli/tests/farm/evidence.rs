@@ -323,9 +323,9 @@ fn a_hunt_fails_while_a_colleagues_failure_on_a_followed_branch_still_does() {
     let bugs = bugs.map(|lot| ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1)));
     let old = cluster.workdir.plant("old", &[&bugs[0], &bugs[1]]);
     let clean = cluster.workdir.plant("clean", &[]);
-    for options in ["--seeds 14..16", "--follow --blind --budget 0.01"] {
+    for (options, status) in [("--seeds 14..16", 1), ("--follow --blind --budget 0.01", 0)] {
         let hunt = format!("hunt {old} {options} --branch main --commit aaaaaaa --state bob");
-        cluster.start_as(&bob, &hunt).finish().json(1);
+        cluster.start_as(&bob, &hunt).finish().json(status);
     }
     wait_until(|| !list(&cluster.json(0, "findings --branch main")["findings"]).is_empty());
 

@@ -3,7 +3,8 @@
 //!
 //! A check is an assertion's condition, or a function of the system's own that reports the violation. Its
 //! source includes every function, constant and macro that it names, and all that those name in turn.
-//! Fields are not followed, since they hold the state that a fix is meant to change.
+//! Fields are not followed, since they hold the state that a fix is meant to change. Nor are the functions
+//! of another crate, since that is how a check reads the system that it tests. See journal/changed-checks.md.
 
 use super::definitions::{Definition, definitions};
 use super::deleted_check::{Sources, place_of_panic};
@@ -75,6 +76,9 @@ impl<'a> Part<'a> {
     }
 
     fn names(&self, other: &Definition) -> bool {
+        if other.is_function() && other.crate_folder() != self.within.crate_folder() {
+            return false;
+        }
         let places = (0..self.words.len()).filter(|&place| self.words[place] == other.name);
         let owner = other.owner.as_deref();
         let is_own = owner.is_some() && other.owner == self.within.owner;
@@ -203,7 +207,7 @@ mod tests {
             Err(Violation::new(PROPERTY.0, "stale read", "It is too old."))
         }
         fn check_order(count: u64) -> Result<(), Violation> {
-            if count < 9 { return Ok(()) }
+            if count < 9 && pages_in(count) < PAGES { return Ok(()) }
             Err(Violation::new(PROPERTY.0, &format!("reordered {count}"), ""))
         }
         #[cfg(test)]
@@ -211,8 +215,11 @@ mod tests {
             fn sample() -> Violation { Violation::new("reads", "stale read", 11) }
         }"#;
 
+    const STORE: &str =
+        "pub const PAGES: u64 = 12; pub fn pages_in(size: u64) -> u64 { size / 512 }";
+
     fn changed(failure: &Failure, from: &str, to: &str) -> Option<String> {
-        let files = [("node.rs", NODE), ("system.rs", SYSTEM)];
+        let files = [("node.rs", NODE), ("system.rs", SYSTEM), ("store/src/lib.rs", STORE)];
         let old = files.map(|(name, text)| (name.into(), text.to_string())).into();
         let new = files.map(|(name, text)| (name.into(), text.replace(from, to))).into();
         assert_ne!(old, new, "{from}");
@@ -247,6 +254,8 @@ mod tests {
             (&stale, "self.since + 1", "self.since", None),
             (&stale, "count < 9", "count < 90", None),
             (&stale, ", 11", ", 12", None),
+            (&reordered, "= 12", "= 120", Some("`PAGES` in store/src/lib.rs")),
+            (&reordered, "/ 512", "/ 4096", None),
             (&reordered, "count < 9", "count < 90", Some("`check_order` in system.rs")),
         ] {
             assert_eq!(changed(failure, from, to).as_deref(), expected, "{from}");

@@ -29,6 +29,10 @@ impl Definition {
         words.next() == Some("self")
     }
 
+    pub fn crate_folder(&self) -> &str {
+        self.file.rsplit_once("src/").map_or("", |(folder, _)| folder)
+    }
+
     pub fn is_in_module(&self, module: &str) -> bool {
         self.file.trim_end_matches(".rs").split('/').any(|part| part == module)
     }

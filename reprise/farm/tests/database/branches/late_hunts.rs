@@ -280,7 +280,7 @@ fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_
         team.farm.db.follow_branches().unwrap();
         team.on("main").fix
     };
-    team.submit("ci", 8, |_, _| {});
+    team.submit("ann", 8, |_, _| {});
     (0..500).find_map(|_| round(&mut team)).expect("it was held up for ever");
     let jobs = |team: &Team| team.farm.database.text("SELECT '' || count(*) FROM comparisons");
     let jobs_at_first = jobs(&team);
