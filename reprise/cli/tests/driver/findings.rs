@@ -199,7 +199,9 @@ fn ignoring_a_nondeterminism_shows_the_violation_that_its_runs_also_have() {
 fn a_finding_that_no_seed_hit_is_not_gone_while_its_plan_fails() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);
-    workdir.json(1, "hunt --build BUGGY --profile bug.toml --seeds 0..1000000 --first --jobs 1");
+    // That build has a bug of its own too, which breaks another property.
+    let hunt = "hunt --build BUGGY --profile bug.toml --properties liveness --seeds 0..1000000";
+    workdir.json(1, &format!("{hunt} --first --jobs 1"));
     // Running a hunt again must not make it pass.
     for _ in 0..2 {
         let later = workdir.json(1, "hunt --build CLEAN --seeds 0..10 --jobs 1");

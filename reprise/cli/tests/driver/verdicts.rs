@@ -115,10 +115,15 @@ fn a_hunt_whose_every_run_ends_at_an_ignored_failure_does_not_pass() {
 fn a_few_runs_that_escape_an_ignored_panic_do_not_pass_a_hunt() {
     let workdir = Workdir::new();
     let build = workdir.plant("build", &["# nearly all lots panic at boot"]);
-    let hunt = format!("hunt {build} --no-shrink -j2 --seeds 0..100");
-    let found = workdir.json(1, &hunt);
-    let little = workdir.json(2, &format!("{hunt} --ignore {}", text(&found["findings"][0]["id"])));
-    assert!((91..100).contains(&number(&little["runs_cut_short"])), "{little:#}");
+    let hunt = format!("hunt {build} --no-shrink -j2 --seeds");
+    let id = workdir.json(1, &format!("{hunt} 0..200"))["findings"][0]["id"].take();
+    // Just under a tenth of these seeds escape.
+    let failing = workdir.json(0, "seeds")["failing"].take();
+    let escapes = |seed: &u64| !list(&failing).contains(&seed.to_string().into());
+    let mut windows = (0..190).map(|start| start..start + 11);
+    let seeds = windows.find(|seeds| seeds.clone().filter(escapes).count() == 1).unwrap();
+    let little = workdir.json(2, &format!("{hunt} {seeds:?} --ignore {}", text(&id)));
+    assert_eq!(little["runs_cut_short"], 10, "{little:#}");
 }
 
 #[test]

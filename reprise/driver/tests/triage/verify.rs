@@ -115,10 +115,10 @@ fn variations_that_never_caught_the_bug_prove_nothing() {
 
 #[test]
 fn another_old_bug_does_not_spoil_a_fix_but_a_new_one_does() {
-    let mut plan = plan(1, []);
-    plan.faults = vec![fault(5, 0, Action::Crash), fault(9, 1, Action::BitRot)];
+    let faults = vec![fault(5, 0, Action::Crash), fault(9, 1, Action::BitRot)];
     let (both, other) = (Toy::with(&[Bug::Panic, Bug::OldLease]), Toy::with(&[Bug::OldLease]));
-    assert_eq!(both.failure(&plan).unwrap().property, "panic");
+    let mut plans = (1..).map(|luck| Plan { faults: faults.clone(), ..plan(luck, []) });
+    let plan = plans.find(|plan| both.culprit(plan) == Some(Bug::Panic)).unwrap();
 
     let verification = compare(Some(&both), &other, &plan);
     assert_eq!(verification.verdict, Verdict::Fixed);

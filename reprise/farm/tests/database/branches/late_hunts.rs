@@ -278,6 +278,7 @@ fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_
         }
         team.farm.round(std::slice::from_mut(&mut team.worker));
         team.farm.db.follow_branches().unwrap();
+        team.farm.pass(Duration::from_secs(1));
         team.on("main").fix
     };
     team.submit("ann", 8, |_, _| {});
@@ -285,7 +286,7 @@ fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_
     let jobs = |team: &Team| team.farm.database.text("SELECT '' || count(*) FROM comparisons");
     let jobs_at_first = jobs(&team);
     let lacks_some = |fix: Fix| fix.failures_not_rerun > 0;
-    assert_eq!((0..50).filter_map(|_| round(&mut team)).last().map(lacks_some), Some(true));
+    assert_eq!((0..50).filter_map(|_| round(&mut team)).last().map(lacks_some), Some(true), "{:?} {:#?}", team.farm.status(endless), team.farm.db.findings(&Filter::default()));
     assert_eq!(jobs(&team), jobs_at_first);
 
     team.farm.db.cancel(&user("ann"), endless).unwrap();
