@@ -103,6 +103,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One finding for each symptom](one-finding-for-each-symptom.md), which replaced the three above
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
+- [Telling a fix from a looser check, and from a window that has moved](changed-checks.md)
+- [`fixed` follows from the results of recorded failures](fixed-is-a-query.md)
 - [Fixed, not fixed or inconclusive](three-verdicts.md)
 - [Shrinking plans that survive no plain removal](shrinking-stubborn-plans.md)
 - [Shrinking on many cores](parallel-triage.md)

@@ -2,7 +2,6 @@
 
 use super::*;
 use reprise_campaign::IgnoredFinding;
-use reprise_farm::api::Fix;
 
 on_both_databases!(
     a_failure_that_comes_after_a_fix_is_verified_too,
@@ -288,8 +287,9 @@ fn a_running_hunt_holds_up_a_fix_once_and_the_rest_of_its_failures_are_run_when_
     (0..500).find_map(|_| round(&mut team)).expect("it was held up for ever");
     let jobs = |team: &Team| team.farm.database.text("SELECT '' || count(*) FROM comparisons");
     let jobs_at_first = jobs(&team);
-    let lacks_some = |fix: Fix| fix.failures_not_rerun > 0;
-    assert_eq!((0..50).filter_map(|_| round(&mut team)).last().map(lacks_some), Some(true), "{:?} {:#?}", team.farm.status(endless), team.farm.db.findings(&Filter::default()));
+    // A running hunt's findings are brought up to date only now and then.
+    assert!((0..100_000).any(|_| round(&mut team).unwrap().failures_not_rerun > 0));
+    (0..10).for_each(|_| _ = round(&mut team));
     assert_eq!(jobs(&team), jobs_at_first);
 
     team.farm.db.cancel(&user("ann"), endless).unwrap();
