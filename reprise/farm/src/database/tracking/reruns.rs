@@ -43,8 +43,7 @@ impl Results {
                          AND branch = $3 AND revision = $4 AND is_later = 1)
                      ORDER BY campaign";
         let key = values![&*finding.summary.id.0, &*finding.system, &*finding.branch, &*commit.id];
-        let rows: Vec<(i64, Json<Option<Presence>>, String, u64, u64, bool)> =
-            sql.rows(query, key)?;
+        let rows = sql.rows::<(i64, _, String, u64, u64, bool)>(query, key)?;
         let mut results = Results::default();
         for (campaign, Json(presence), occurrence, failures, unrun, is_elsewhere) in rows {
             let has_passed = match presence {
