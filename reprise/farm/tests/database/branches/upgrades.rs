@@ -10,7 +10,7 @@ on_both_databases!(
 /// Takes away what that layout did not have.
 fn go_back_to_layout_10(team: &Team) {
     team.farm.database.execute(
-        r#"ALTER TABLE comparisons DROP COLUMN covered; DROP TABLE heads; DROP TABLE ancestry;
+        r#"DROP TABLE reruns; DROP TABLE heads; DROP TABLE ancestry;
            UPDATE farm SET layout = 10;
            UPDATE rechecks SET still_fails = 0 WHERE recheck NOT LIKE '%"gone_on":null%';
            UPDATE rechecks SET recheck =
@@ -90,4 +90,7 @@ fn the_failures_behind_a_fix_of_layout_10_are_rechecked(database: TestDatabase) 
     assert!(team.on("main").fix.is_some());
     assert_eq!(recheck_on_top_of(&mut team, 5), (Label::NotReproduced, 2));
     assert_eq!(recheck_on_top_of(&mut team, 8), (Label::Gone, 2));
+    // They are due, and no mere spot check.
+    let id = team.submit("ann", 8, |_, _| {});
+    assert_eq!(team.waiting_recheck(id).backlog.runs(), 2);
 }
