@@ -45,6 +45,13 @@ impl Fault {
     pub fn timed(at: Span, lasts: Span, target: Target, action: Action) -> Fault {
         Fault { at, on: None, lasts, target, action, salt: 0, crash_point: None, keeps: Vec::new() }
     }
+
+    /// The kinds of message [on a stream](is_stream_kind) that it waits for or picks.
+    pub fn stream_kinds(&self) -> impl Iterator<Item = &String> {
+        let picked = self.action.pick().and_then(|pick| pick.kind.as_ref());
+        let awaited = self.on.as_ref().and_then(Trigger::message);
+        picked.into_iter().chain(awaited).filter(|kind| is_stream_kind(kind))
+    }
 }
 
 /// Where in its disk calls a process dies, and what becomes of the changes that it had not synced.
@@ -94,7 +101,7 @@ pub enum Fate {
     Torn,
 }
 
-/// A moment inside the system's code, given by a probe, a role or a message.
+/// A moment inside the system's code, given by a probe, a role, a message or a [`Happening`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Trigger {
@@ -112,12 +119,26 @@ pub struct Trigger {
     /// Likewise, but the receiver is the `prober`, and a fault on links catches the message itself.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub incoming: Option<String>,
+    /// The fault fires just after this has happened on a node, and that node is its `prober`. Faults
+    /// wait their turn as they do for a role.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub after: Option<Happening>,
     /// Fire only once the node that hit the probe has made this many more host or disk calls.
     #[serde(default, skip_serializing_if = "is_default")]
     pub after_calls: u32,
     /// Then wait this much longer.
     #[serde(default, skip_serializing_if = "is_default")]
     pub delay: Span,
+}
+
+/// Something that a fault can wait for in any system, since it needs no name from the system's code.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    /// The node sends bytes to a client over TCP.
+    Answer,
+    /// A `site_stall` stops one of the node's threads.
+    SiteStall,
 }
 
 impl Trigger {
@@ -167,7 +188,7 @@ pub struct Pick {
     /// Only messages to these nodes.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub to: Option<Target>,
-    /// Only messages of this kind, as the system names it.
+    /// Only messages of this kind, as the system names it or as it shows [on a stream](is_stream_kind).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
     /// Only messages of more bytes than this, as on a path with a wrong MTU.
@@ -184,6 +205,13 @@ impl Pick {
     pub fn covers_length(&self, bytes: usize) -> bool {
         self.longer_than.is_none_or(|limit| bytes > limit as usize)
     }
+}
+
+/// Whether a kind of message is one that the simulator tells from the bytes of a TCP connection between
+/// nodes. It has the listener's port, `>` for bytes to the listener or `<` for bytes from it, and perhaps
+/// their first words or their type, as in `7000> POST /vote HTTP/` and `2380< type 8`.
+pub fn is_stream_kind(kind: &str) -> bool {
+    kind.split_once(['<', '>']).is_some_and(|(port, _)| port.parse::<u16>().is_ok())
 }
 
 /// A limit on the bandwidth between nodes. What exceeds it waits in a queue.
@@ -270,6 +298,10 @@ pub enum Action {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         sites: Vec<String>,
     },
+    /// On each target, the next thread to reach this site stops there for as long as the fault lasts,
+    /// while the others run on. The fault waits for that across restarts. A site is an instruction, as
+    /// `FUNCTION+0xOFFSET`, or an I/O call. [`StallSite`](crate::StallSite) has all the forms.
+    SiteStall(String),
     /// The target is short of processor time, so that its events queue up.
     CpuSlow {
         /// How long each event takes, and each 16 KiB that it delivers.

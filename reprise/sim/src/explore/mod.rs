@@ -5,6 +5,7 @@
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
 //! `precedents` varies the plans of earlier bugs, and `states` tells which states a run rested in.
 
+mod census;
 mod cues;
 mod feature_map;
 mod features;

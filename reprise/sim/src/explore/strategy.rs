@@ -202,8 +202,13 @@ impl Strategy {
         signals.retain(|&signal| signal != Signal::Facts || self.is_long_hunt());
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
+        extractor.list_visits(std::mem::take(&mut self.features.census.is_due));
         let outcome = run_in::<S>(&self.catalog, plan, &mut extractor)?;
-        let (cost, seen) = (extractor.cost(), extractor.finish());
+        let (cost, mut seen) = (extractor.cost(), extractor.finish());
+        if let Some(visits) = seen.visits.take() {
+            // A census is too dear to waste, but a plan that fails is not worth going back to.
+            self.features.census.add(outcome.violation.is_none().then_some(plan), visits);
+        }
         if let Some(turn) = candidate.turn {
             self.charge(turn, cost / turn.shared_by);
             let earlier = self.runs.min(31);

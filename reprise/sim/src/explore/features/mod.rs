@@ -14,6 +14,7 @@ use super::states::Trail;
 use crate::expand::{Moment, Standing};
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
+use std::borrow::Cow;
 use std::rc::Rc;
 
 /// What a run showed, apart from its outcome.
@@ -23,6 +24,8 @@ pub(super) struct RunFeatures {
     pub cues: Vec<super::cues::Cue>,
     /// The instructions through which threads communicated, and whether each was contested.
     pub sites: Vec<(String, bool)>,
+    /// The sites that threads visited, if the run was to list them.
+    pub visits: Option<super::census::Visits>,
     /// Each violation that the plan left out: a hash of its symptom, and where it was.
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.
@@ -51,7 +54,7 @@ pub(super) enum Detail {
     /// The moment's node handled this message.
     Message {
         from: NodeId,
-        kind: &'static str,
+        kind: Cow<'static, str>,
         sent_at: Span,
     },
     /// The first two are as in a [`CrashPoint`](reprise_plan::CrashPoint).

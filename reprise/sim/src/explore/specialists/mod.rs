@@ -59,8 +59,10 @@ specialists! {
     client_shapes: [12, 0],
     seeds: [2, 20],
     rare_states: [90, 0],
-    // Only executables have threads, and their profile gives it a share.
+    // These are for executables, whose profile gives them shares.
     thread_races: [0, 0],
+    site_stalls: [0, 0],
+    broken_promises: [0, 0],
 }
 
 /// Those whose plans are made for the check of service. They have few faults and much load.
@@ -153,6 +155,12 @@ impl<'a> Context<'a> {
 
     pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {
         Mutator::new(self.rules.of(parent), self.catalog, Seed(self.rng.next_u64()), Some(parent))
+    }
+
+    /// A kind of message, if a plan can name it.
+    pub fn nameable(&self, kind: &str) -> Option<String> {
+        let is_declared = self.catalog.message_kinds.iter().any(|known| known == kind);
+        (is_declared || reprise_plan::is_stream_kind(kind)).then(|| kind.into())
     }
 
     /// Something that the system does, for a fault to wait for. What happens all the time, such as a
