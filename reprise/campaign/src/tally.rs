@@ -1,12 +1,15 @@
 //! Statistics over many seeds. Two tallies can be added, so threads and workers each keep their
 //! own.
 
+use crate::{Gap, GapExample, Gaps};
 use reprise_driver::runner::{MISMATCH, Run};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{GuidedRun, Outcome, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::time::Duration;
+
+const NAME_BYTES_MAX: usize = 256;
 
 /// What some checked seeds did and cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +77,12 @@ pub struct Totals {
     /// The guided search's part.
     #[serde(default)]
     pub guided: GuidedTotals,
+    /// What the runs left untested.
+    #[serde(default, skip_serializing_if = "Gaps::is_empty")]
+    pub gaps: Gaps,
+    /// What each specialist, and each other source of short runs, cost and found.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub specialists: BTreeMap<String, Yield>,
     /// The summary of the first of the [`GuidedTotals::planner_crashes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub planner_crash: Option<String>,
@@ -92,6 +101,8 @@ pub struct GuidedTotals {
     pub cut_short: u64,
     /// Those that were run again in another process.
     pub second_runs: u64,
+    /// Those that were run again with the damage that the fault budget had withheld.
+    pub runs_beyond_budget: u64,
     /// Those that are on record as failing.
     pub failed: u64,
     /// Those that failed and were only counted, since a standing hunt had plenty like them.
@@ -131,6 +142,7 @@ impl GuidedTotals {
             (&mut self.runs, other.runs),
             (&mut self.cut_short, other.cut_short),
             (&mut self.second_runs, other.second_runs),
+            (&mut self.runs_beyond_budget, other.runs_beyond_budget),
             (&mut self.failed, other.failed),
             (&mut self.failures_unrecorded, other.failures_unrecorded),
             (&mut self.failures_ignored, other.failures_ignored),
@@ -143,6 +155,31 @@ impl GuidedTotals {
         ] {
             *sum = sum.saturating_add(more);
         }
+    }
+}
+
+/// What the short runs of one specialist cost and found.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Yield {
+    /// How many there were.
+    pub runs: u64,
+    /// Their CPU time, without second runs.
+    pub cpu: Duration,
+    /// Those that showed a feature which the corpus lacked.
+    pub new_plans: u64,
+    /// Those that are on record as failing.
+    pub failed: u64,
+}
+
+impl Yield {
+    /// A build may name any number of specialists, and totals keep so many.
+    pub const NAMES_MAX: usize = 64;
+
+    fn add(&mut self, other: &Yield) {
+        self.runs = self.runs.saturating_add(other.runs);
+        self.cpu = self.cpu.saturating_add(other.cpu);
+        self.new_plans = self.new_plans.saturating_add(other.new_plans);
+        self.failed = self.failed.saturating_add(other.failed);
     }
 }
 
@@ -200,7 +237,7 @@ impl Tally {
         for (kind, times) in &run.faults {
             slot(&mut self.totals.faults, kind).add(count(*times));
         }
-        for &(ref name, total) in &run.stats {
+        for &(ref name, total) in run.stats.iter().filter(|(name, _)| !Gaps::is_gap(name)) {
             slot(&mut self.totals.stats, name).add(Count { seeds: 0, total });
         }
         self.totals.add_probes(run.probe_hits.iter().map(|&hits| count(hits)));
@@ -215,6 +252,11 @@ impl Tally {
             slot(&mut totals.also_ignored_seeds, &name).push(seed);
         }
         for (name, &value) in &outcome.stats {
+            if Gaps::is_gap(name) {
+                let cheapest = Some((outcome.events, GapExample::Seed(seed)));
+                totals.gaps.note(name, &Gap { runs: 1, cheapest });
+                continue;
+            }
             slot(&mut totals.stats, name).add(Count::of_one_seed(value));
             if value > 0 {
                 *slot(&mut self.histograms, name).entry(three_digits(value)).or_default() += 1;
@@ -301,6 +343,9 @@ impl Totals {
         self.recheck_cpu = self.recheck_cpu.saturating_add(other.recheck_cpu);
         self.recheck_elapsed = self.recheck_elapsed.saturating_add(other.recheck_elapsed);
         self.guided.add(&other.guided);
+        self.gaps.add(&other.gaps);
+        add_by_name(&mut self.specialists, &other.specialists, Yield::add);
+        keep_first(&mut self.specialists, Yield::NAMES_MAX);
         self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.add_peak(other.peak_memory, other.peak_memory_seed);
@@ -328,7 +373,7 @@ impl Totals {
 /// A key of [`Totals::also_ignored`]. A farm takes no longer name.
 fn symptom_name(property: &str, symptom: &str) -> String {
     let name = format!("{property}: {symptom}");
-    name[..name.floor_char_boundary(256)].into()
+    name[..name.floor_char_boundary(NAME_BYTES_MAX)].into()
 }
 
 /// Walks two maps side by side, since they nearly always have the same names.
@@ -347,6 +392,14 @@ fn add_by_name<T: Default>(
     }
     for (name, other) in new {
         add(sums.entry(name.clone()).or_default(), other);
+    }
+}
+
+/// Bounds a map whose names a build or a farm's worker chooses.
+fn keep_first<T>(map: &mut BTreeMap<String, T>, count: usize) {
+    map.retain(|name, _| name.len() <= NAME_BYTES_MAX);
+    while map.len() > count {
+        map.pop_last();
     }
 }
 

@@ -21,3 +21,15 @@ CREATE TABLE throughput (
 );
 INSERT INTO throughput SELECT start, checked, failed, cpu, 0 FROM old_throughput;
 DROP TABLE old_throughput;
+
+-- `reruns.rs` fills this.
+DROP TABLE IF EXISTS reruns;
+CREATE TABLE reruns (
+    campaign     BIGINT NOT NULL,
+    occurrence   TEXT NOT NULL,
+    failures     BIGINT NOT NULL,
+    unrun        BIGINT NOT NULL,
+    is_elsewhere BIGINT NOT NULL,
+    seeds        BYTEA NOT NULL,
+    PRIMARY KEY (campaign, occurrence)
+);
