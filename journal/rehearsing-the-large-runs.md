@@ -69,7 +69,7 @@ With seeds alone, 256 cores checked 230 a second, the campaign's idle end includ
 
 No two runs differed. **The hunts for planted bugs also met failures of safety that need no patch.** On `036e4825`, two plans break `committed_entries_are_final` with no damage to any disk, and one reads stale data after a forced recovery.
 They still fail on `3554edab`. In the first two, a proposer is cut off with a START that nobody else has, and the next chain keeps a longer log of the epoch before.
-A node that knows those entries to be committed then copies from that proposer, whose log still outranks its own. By reading, `merge` stops before it cuts anything. The third was not diagnosed. A stale read on `042ce154` followed a rollback of all five disks.
+A node that knows those entries to be committed then copies from that proposer, whose log still outranks its own. By reading, `merge` stops before it cuts anything. The third was an error of the check, which 65f70d72 mended; its plan became `regressions/recovery-goes-on-from-a-dead-end.json`. A stale read on `042ce154` followed a rollback of all five disks.
 
 ## What would have spoilt the large runs
 
