@@ -117,6 +117,8 @@ fn a_worker_puts_back_the_failures_that_the_database_has_lost() {
     let worker = cluster.work("east");
     wait_until(|| recorded(&cluster, &name).len() > 20);
     cluster.json(0, &format!("farm cancel {name}"));
+    // The restore takes the canary's whole campaign, whose failure must not stay in the spool.
+    wait_until(|| cluster.json(0, "farm status")["canary"]["healthy"] == true);
     let acknowledged = recorded(&cluster, &name);
     // The backup has none of their leases. No seed is run again, since the worker waits until the end.
     worker.signal(SIGSTOP);

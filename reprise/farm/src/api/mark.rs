@@ -42,6 +42,9 @@ pub struct LeaseTerms {
     pub seeds: Range<u64>,
     /// Its job, if that may show a failure. Only a coordinator reads this.
     pub job: String,
+    /// Whether its campaign is a canary, whose failure says nothing of the build.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_canary: bool,
 }
 
 impl fmt::Display for LeaseTerms {

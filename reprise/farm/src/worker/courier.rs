@@ -132,6 +132,10 @@ impl Courier {
             let is_recorded = replies.iter().all(|reply| !reply.unrecorded.contains(&piece.lease));
             let found = replies.iter().rev().find_map(|reply| reply.acknowledgement(piece.lease));
             let Some(acknowledgement) = found.filter(|_| is_recorded) else {
+                // Nobody has a use for the failure of a canary that the database has lost.
+                if piece.terms.as_ref().is_some_and(|terms| terms.is_canary) {
+                    continue;
+                }
                 let work = piece.terms.as_ref().map_or("its lease".into(), ToString::to_string);
                 return Err(format!("the farm does not know {work}; was its database replaced?"));
             };

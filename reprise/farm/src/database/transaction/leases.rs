@@ -1,7 +1,7 @@
 //! Opening and closing leases, and remembering what each gave its worker to do.
 
 use super::Transaction;
-use crate::api::{End, FarmId, LeaseId, LeaseTerms, Piece};
+use crate::api::{End, FarmId, LeaseId, LeaseTerms, Piece, Priority};
 use crate::database::Error;
 use crate::database::sql::{Json, Value, values};
 use crate::database::state::{JobKind, Lease, Work, Worker};
@@ -125,7 +125,8 @@ impl Transaction<'_> {
         let (nonce, build) =
             (self.campaigns[&campaign].nonce, self.campaigns[&campaign].build.clone());
         let job = serde_json::to_string(&job).expect("a job is plain data");
-        LeaseTerms { campaign, nonce, build, seeds, job }
+        let is_canary = self.campaigns[&campaign].priority == Priority::Canary;
+        LeaseTerms { campaign, nonce, build, seeds, job, is_canary }
     }
 
     /// Puts back, as closed, the leases of these failures that the database has lost. It knows that only

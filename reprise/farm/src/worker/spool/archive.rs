@@ -58,10 +58,11 @@ impl Spool {
     /// does without.
     pub fn acknowledge(&self, files: &[PathBuf], mark: Mark) {
         for file in files {
+            // Once the file has been moved, another thread may bring it back with a new entry.
+            self.entries().remove(file);
             if self.move_into(&self.archive.folder_of(mark), file).is_err() {
                 self.disk.remove(file);
             }
-            self.entries().remove(file);
         }
     }
 

@@ -80,7 +80,7 @@ impl Spool {
         }
     }
 
-    /// Deletes a file that has no failure, as one of an earlier version may.
+    /// Deletes a file that has no failure worth keeping.
     pub fn remove(&self, file: &Path) {
         self.disk.remove(file);
         self.entries().remove(file);
