@@ -87,7 +87,9 @@ fn a_list_that_reached_an_old_farms_limit_is_not_complete_even_if_all_of_it_is_i
         let (path, goal) = (directory.path(), Goal::new("0..1".parse().unwrap()));
         let old = copy(&State::open(path).unwrap(), goal, 1, vec![], vec![finding(symptom)]);
         let results = rusqlite::Connection::open(path.join("results.sqlite")).unwrap();
-        results.execute_batch("DROP TABLE fixes; PRAGMA user_version = 3").unwrap();
+        results
+            .execute_batch("DROP TABLE fixes; DROP TABLE passes; PRAGMA user_version = 3")
+            .unwrap();
         Report::read(&State::open(path).unwrap(), old.campaign.id).unwrap()
     };
     assert_eq!(upgraded("stale").verdict(), Verdict::Passed);
