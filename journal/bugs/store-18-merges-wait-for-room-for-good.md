@@ -23,7 +23,7 @@ Besides, one merge of fresh runs could rewrite 64 checkpoints' worth of a level,
 - *Trying a smaller step after a write has found the disk full* also serves disks that report no free space. It fills the disk first each time, which can end the process through its log, and was removed.
 
 ## Test
-That plan, and `merges_that_do_not_fit_are_made_in_smaller_steps` in the engine's `costs.rs`.
+That plan, `two-full-disks-beside-a-failure.json` beside it, and `merges_that_do_not_fit_are_made_in_smaller_steps` in the engine's `costs.rs`.
 
 ## Cost, and what is left
 A node that is short of room takes writes only as fast as it merges. A disk that reports no free space behaves as before.
