@@ -5,8 +5,10 @@ use reprise_plan::{Catalog, Failure, Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
-/// A build or a farm's worker may name any number of gaps, with any plans.
-const GAPS_MAX: usize = 96;
+/// A build or a farm's worker may name any number of gaps, with any plans. Beyond so many of one kind,
+/// further reasons are counted together.
+const REASONS_MAX: usize = 40;
+const OTHER_REASONS: &str = "any other";
 const NAME_BYTES_MAX: usize = 256;
 const PLAN_BYTES_MAX: usize = 12 << 10;
 
@@ -75,17 +77,14 @@ impl Gaps {
 
     /// Whether a run of so many events would be the cheapest with this gap.
     pub(crate) fn would_keep(&self, name: &str, events: u64) -> bool {
-        let cheapest = self.0.get(shortened(name)).and_then(|gap| gap.cheapest.as_ref());
+        let cheapest = self.key(name).and_then(|key| self.0.get(&key)?.cheapest.as_ref());
         cheapest.is_none_or(|(least, _)| events < *least)
     }
 
     /// Counts runs that had one gap.
     pub(crate) fn note(&mut self, name: &str, more: &Gap) {
-        let name = shortened(name);
-        if self.0.len() >= GAPS_MAX && !self.0.contains_key(name) {
-            return;
-        }
-        let gap = self.0.entry(name.into()).or_default();
+        let Some(key) = self.key(name) else { return };
+        let gap = self.0.entry(key).or_default();
         gap.runs = gap.runs.saturating_add(more.runs);
         let cost = |(events, example): &(u64, GapExample)| (*events, example.seed());
         if let Some(new) = &more.cheapest
@@ -96,13 +95,17 @@ impl Gaps {
         }
     }
 
+    /// The name under which a gap is counted, if it is of any kind.
+    fn key(&self, name: &str) -> Option<String> {
+        let name = &name[..name.floor_char_boundary(NAME_BYTES_MAX)];
+        let kind = Gaps::KINDS.into_iter().find(|kind| name.starts_with(kind))?;
+        let has_room = self.0.contains_key(name) || self.of_kind(kind).count() < REASONS_MAX;
+        Some(if has_room { name.into() } else { [kind, OTHER_REASONS].concat() })
+    }
+
     pub(crate) fn add(&mut self, others: &Gaps) {
         others.0.iter().for_each(|(name, gap)| self.note(name, gap));
     }
-}
-
-fn shortened(name: &str) -> &str {
-    &name[..name.floor_char_boundary(NAME_BYTES_MAX)]
 }
 
 #[test]
@@ -113,10 +116,11 @@ fn a_gap_keeps_its_cheapest_run_in_any_order_and_their_number_is_bounded() {
     for _ in 0..runs.len() {
         runs.rotate_left(1);
         let mut gaps = Gaps::default();
-        runs.iter().for_each(|gap| gaps.note("excused: why", gap));
         (0..1_000).for_each(|number| gaps.note(&format!("withheld: {number}"), &run(1, 1)));
+        runs.iter().for_each(|gap| gaps.note("excused: why", gap));
         let excused = Vec::from_iter(gaps.of_kind(Catalog::EXCUSED));
         assert_eq!(excused, [("why", &Gap { runs: 4, ..run(5, 2) })]);
-        assert_eq!(gaps.0.len(), GAPS_MAX);
+        let withheld = Vec::from_iter(gaps.of_kind(Catalog::WITHHELD).map(|(_, gap)| gap.runs));
+        assert_eq!((withheld.len(), withheld.iter().sum()), (REASONS_MAX + 1, 1_000u64));
     }
 }

@@ -38,7 +38,11 @@ impl Searcher {
         batch: &mut Batch,
     ) -> Result<(), RunError> {
         let plan = Plan { calm_for: self.whole_calm(runner, &plan)?, beyond_budget: true, ..plan };
-        let run = runner.run_with_tight_limits(&Input::Plan(&plan))?;
+        let run = match runner.run(&Input::Plan(&plan)) {
+            // No verdict depends on this run, so a worker that ends it has left nothing undone.
+            Err(RunError::Ended(_)) => return Ok(()),
+            run => run?,
+        };
         batch.tally.totals.cpu += run.cpu;
         batch.tally.totals.guided.runs_beyond_budget += 1;
         let Some(failure) = run.failure.filter(|failure| failure.kind.is_bug()) else {
