@@ -124,7 +124,7 @@ impl System for ChainKv {
                 .chain(["password", "transactions", "backup", "patrol"].map(switch))
                 .chain([long_values])
                 .chain(
-                    ["transfer_ids", "transaction_ids", "never_frozen_percent"]
+                    ["transfer_ids", "transaction_ids", "never_frozen_percent", "leaving_percent"]
                         .map(|name| Setting { max: 100, ..switch(name) }),
                 )
                 .chain(
@@ -153,7 +153,9 @@ impl System for ChainKv {
         let open_engine = chainkv_engine::open;
         let is_on = |switch: &str| setup.settings[switch] == 1;
         let password = is_on("password").then_some(PASSWORD);
-        let options = ClientOptions { password, transactions: is_on("transactions") };
+        let leaving_percent = setup.settings["leaving_percent"];
+        let options =
+            ClientOptions { password, transactions: is_on("transactions"), leaving_percent };
         let secrets = Secrets {
             password: password.iter().map(|it| it.as_bytes().into()).collect(),
             operator_password: password

@@ -311,7 +311,9 @@ impl Checks {
     }
 
     pub fn service(&self, record: &Record, workload: &Workload) -> Option<Service> {
-        let reads_late = |client| workload.connections.reads_late(client);
+        let reads_late = |client| {
+            workload.connections.reads_late(client) || workload.connections.is_impatient(client)
+        };
         self.has_low_latency.then(|| self.service.service(record, reads_late))
     }
 

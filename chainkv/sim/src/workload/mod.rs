@@ -20,7 +20,7 @@ use crate::checks::{Chains, Endings, Pace, has_low_latency};
 use crate::record::Record;
 use backlog::Backlog;
 use chainkv_core::{NODES, ReadMode, Settings};
-use connections::{Connections, Lane};
+use connections::{Connections, Lane, connection_to_leave};
 use directed::DirectedClients;
 use generator::Generator;
 use hasty_operator::HastyOperator;
@@ -59,6 +59,8 @@ pub struct ClientOptions {
     /// Whether every fourth client spells `MGET` and `MSET` out between `MULTI` and `EXEC`, which
     /// means the same only if transactions are atomic. It puts its transfers there too, under an ID.
     pub transactions: bool,
+    /// The share of its commands after which every third client soon hangs up, if it has no reply by then.
+    pub leaving_percent: u64,
 }
 
 pub struct Workload {
@@ -229,6 +231,9 @@ impl Workload {
                 scanner.closed()
             }
             ClientEvent::Closed(conn) => self.connections.closed(clients, record, chains, conn),
+            ClientEvent::Timer(timer) if let Some(conn) = connection_to_leave(timer) => {
+                self.connections.leave(clients, record, conn)
+            }
             ClientEvent::Timer(SENDING) => self.connections.poll_sending(clients, record),
             ClientEvent::Timer(CRAWLING) => self.connections.poll_crawling(clients, record),
             ClientEvent::Timer(TRICKLE) => self.connections.trickle(clients),
@@ -322,6 +327,7 @@ impl Workload {
             self.generator.sent(&command);
             self.connections.send(clients, record, lane, command);
         }
+        self.connections.think_of_leaving(clients, lane, &mut arrival.rng);
     }
 }
 

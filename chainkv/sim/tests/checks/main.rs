@@ -10,6 +10,7 @@ mod hints;
 mod ignored_renewals;
 mod injected_bug;
 mod known_bugs;
+mod leaving;
 mod limits;
 mod lossy;
 mod order;

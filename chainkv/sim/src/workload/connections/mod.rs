@@ -1,7 +1,10 @@
 //! Pipelined connections that time out and move to another node.
 
 mod crawling;
+mod leaving;
 mod pipelines;
+
+pub use leaving::connection_to_leave;
 
 use super::ClientOptions;
 use super::resp::{self, Frame, Frames, NoFrame};
