@@ -19,3 +19,49 @@ Each has eight trials of 300 core-seconds. A cost is the geometric mean of the c
 | With both | 5.8 | 345 | 12.7 | 74 |
 
 **Neither gains in five core-minutes.** Precedents at a quarter made early finds dearer, since 230 of them got about ten runs each. So their share now begins at 4%, and grows with the corpus's runs.
+
+The totals hide that precedents reach other bugs. These are the trials that found each, of 16 with precedents and 16 without:
+
+| Bug | Without | With |
+|---|--:|--:|
+| `stray-blank-node-is-not-named` | 0 | 6 |
+| `truncation-keeps-void-start` | 3 | 10 |
+| `older-log-keeps-void-batches`, which no search had found | 0 | 1 |
+| `boot-takes-installed-copy-for-partial` | 12 | 7 |
+| `synced-of-old-epoch` (15 with) | 5 | 0 |
+
+## What each specialist earned
+These are first finds in all those trials, by the maker of the failing plan. That gives no credit to the maker of its parent.
+
+| Specialist | Hard: core-seconds | Finds | Tuning: core-seconds | Finds |
+|---|--:|--:|--:|--:|
+| Following a lead | | | 731 | 138 |
+| `regroupings` | 336 | 10 | 586 | 66 |
+| `cycles` | 585 | 6 | 591 | 63 |
+| `held_steps` | 233 | 1 | 429 | 53 |
+| `operators` | 642 | 56 | 222 | 12 |
+| Precedents, varied | 823 | 19 | 487 | 11 |
+| Precedents, only fitted to the profile | 223 | 0 | 132 | 14 |
+| `crash_points` | 88 | 19 | 32 | 1 |
+| `extreme_settings` | 362 | 13 | 129 | 6 |
+| `rare_features` | 341 | 9 | 122 | 8 |
+| `random` | 699 | 11 | 246 | 5 |
+| `rare_states` | 522 | 8 | 250 | 7 |
+| `blackouts` | 124 | 12 | 181 | 1 |
+| `unreliable_cluster` | 137 | 3 | 50 | 3 |
+| `reflexes` | 193 | 3 | 67 | 1 |
+| `interrupted_steps` | 409 | 2 | 158 | 1 |
+| `lost_writes` | 193 | 2 | 71 | 1 |
+| `near_misses` | 172 | 0 | 56 | 3 |
+| `stale_reads` | 106 | 1 | 37 | 2 |
+| `long_faults` | 213 | 1 | 73 | 1 |
+| `message_races` | 108 | 2 | 32 | 0 |
+| `role_changes` | 78 | 1 | 25 | 1 |
+| `seeds` | 613 | 0 | 217 | 2 |
+| `client_shapes` | 735 | 0 | 93 | 1 |
+| `under_pressure`, `comebacks`, `one_failure` | 762 | 0 | 82 | 0 |
+
+**None is deleted.** Only the last three found nothing, and they aim at service, which no bug of these sets breaks. In a hunt of the clean store they made 10 of its 25 failures of service, for 5% of the CPU.
+`seeds` and `interrupted_steps` are the dearest for a find, and are the first to cut if a larger set agrees.
+
+In that hunt, whose two cores began with a corpus, **replays took 24% of the CPU of short runs, and added no plan.**
