@@ -163,8 +163,8 @@ impl WorkDone<'_> {
     fn untested(&self) -> Option<String> {
         Some(if let Some(runs) = self.ended_by_ignored_failures() {
             format!(
-                "has tested little, since an ignored failure ended {runs} before the final \
-                 checks; fix that first, or use a profile that avoids it"
+                "has tested little, since an ignored failure kept {runs} from being checked to \
+                 the end; fix that first, or use a profile that avoids it"
             )
         } else if let Some(unused) = self.unused_input() {
             unused

@@ -23,7 +23,8 @@ pub struct Outcome {
     /// The other ignored symptoms that it showed afterwards, each once.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_ignored: Vec<IgnoredSymptom>,
-    /// Whether it ended before its final checks, at a violation that may be an ignored one.
+    /// Whether it ended before its final checks, at a violation that may be an ignored one. Or else it
+    /// ignored a violation of linearizability, after which that check proves nothing.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub cut_short: bool,
     /// The assertions that held in it, and the properties and terms that its kit checked. A build of an

@@ -226,3 +226,25 @@ fn an_ignored_violation_hides_no_later_one() {
     let later = &plan.report.ignore[1..];
     assert!(later.iter().any(|it| it.symptom == "refused write took effect"), "{:?}", plan.report);
 }
+
+#[test]
+fn a_run_that_ignores_a_violation_of_linearizability_is_not_checked_to_its_end_and_says_so() {
+    type Lone = Unreplicated<false>;
+    let mut plan = reprise::expand::<Lone>(&reprise::Profile::reference::<Lone>(), Seed(0));
+    let is_unchecked = |outcome: &reprise_plan::Outcome| {
+        let is_told = outcome.stats.keys().any(|name| name.contains("an ignored one may hide"));
+        assert_eq!(is_told, outcome.cut_short);
+        is_told
+    };
+    (plan.settings, plan.workload.rate) = ([("flaw".into(), 5)].into(), 100);
+    let mut outcome = reprise::run::<Lone>(&plan, &mut ()).unwrap();
+    assert!(!is_unchecked(&outcome));
+    while let Some(Violation { property, symptom, .. }) = outcome.violation {
+        plan.report.ignore.push(reprise_plan::IgnoredSymptom { property, symptom });
+        outcome = reprise::run::<Lone>(&plan, &mut ()).unwrap();
+    }
+    assert!(is_unchecked(&outcome));
+
+    plan.settings.insert("flaw".into(), 0);
+    assert!(!is_unchecked(&reprise::run::<Lone>(&plan, &mut ()).unwrap()));
+}

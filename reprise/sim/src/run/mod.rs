@@ -58,7 +58,21 @@ pub(crate) fn run_in<S: System>(
 ) -> Result<Outcome, PlanError> {
     let settings = validate(plan, catalog)?;
     let finished = run_to::<S>(catalog, plan, &settings, watcher, None)?;
-    Ok(twins::judge::<S>(catalog, plan, &settings, watcher, finished))
+    let mut outcome = twins::judge::<S>(catalog, plan, &settings, watcher, finished);
+    note_unchecked_history(&mut outcome);
+    Ok(outcome)
+}
+
+/// To get past one wrong result, the check of linearizability must set aside others that follow from it,
+/// and those may have been another bug's. So a run that ignores one has not been checked to its end.
+fn note_unchecked_history(outcome: &mut Outcome) {
+    let first = outcome.ignored.iter().map(|first| &first.property);
+    let mut ignored = first.chain(outcome.also_ignored.iter().map(|other| &other.property));
+    if ignored.any(|property| property == crate::registers::LINEARIZABILITY.0) {
+        let reason = "other violations of linearizability, which an ignored one may hide";
+        outcome.stats.insert([Catalog::EXCUSED, reason].concat(), 1);
+        outcome.cut_short = true;
+    }
 }
 
 /// Where a twin stops: at a time of the plan's, or else after so many events.

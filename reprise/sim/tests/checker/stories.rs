@@ -134,19 +134,6 @@ fn a_flood_of_one_contradiction_hides_no_other_and_its_consequences_are_not_list
     assert_eq!((first.symptom, &others[..]), (Symptom::StaleRead, &[Symptom::AppliedTwice][..]));
 }
 
-#[test]
-#[should_panic(expected = "the stale read is hidden")]
-fn known_issue_a_wrong_write_hides_no_later_contradiction_on_its_key() {
-    let history = &mut History::new(Bank);
-    done(history, Ask::Add(0, 3), &[3]);
-    done(history, Ask::Add(0, 1), &[1]);
-    done(history, Ask::Put(vec![0], 50), &[]);
-    done(history, Ask::Put(vec![0], 60), &[]);
-    done(history, Ask::Get(vec![0]), &[50]);
-    let found = all_contradictions(history, DEFAULT_BUDGET);
-    assert!(found.len() > 1, "the stale read is hidden: {found:?}");
-}
-
 /// The later symptoms of a history in which a read misses a write to key 0, and a write then misses one to `key`.
 fn behind_a_stale_read(key: u32) -> Vec<Symptom> {
     let history = &mut History::new(Bank);
@@ -170,10 +157,4 @@ fn behind_a_stale_read(key: u32) -> Vec<Symptom> {
 #[test]
 fn a_missed_write_does_not_return_under_another_symptom() {
     assert_eq!(behind_a_stale_read(0), []);
-}
-
-#[test]
-#[should_panic(expected = "the lost write is hidden")]
-fn known_issue_a_stale_read_hides_no_lost_write_of_another_bug() {
-    assert!(behind_a_stale_read(1).contains(&Symptom::LostWrite), "the lost write is hidden");
 }
