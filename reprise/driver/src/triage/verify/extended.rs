@@ -2,34 +2,27 @@
 //!
 //! Doubling a timeout leaves a race in place, but the race then needs a longer fault, or one of
 //! another kind. Adding disk calls leaves a window in place, but at another count of calls. So the new
-//! build also runs stretched and reaimed variations, and whole seeds. Those may reach any bug, so a
-//! failure is set aside if it differs from the bug in question and the old build has it too. Every
-//! other failure keeps the verdict from being fixed.
-//!
-//! Neither a probe nor a wording excuses a recorded failure. The catches all descend from one plan, so
-//! they share the probes and the words of one way to the bug, which may have others.
+//! build also runs stretched and reaimed variations, and whole seeds.
 //!
 //! Each of these plans is run twice, as in a hunt, since the edit may have brought nondeterminism.
+
+mod hidden;
+mod judging;
 
 use super::aims::{Sweep, near_catches};
 use super::comparison::{Comparison, Observed, Trial};
 use super::population::with_capped_load;
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
-use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};
+use super::{Counterexample, Seeds, Source, Verdict, Verification};
 use crate::runner::Run;
-use crate::triage::difference::shows;
-use crate::triage::failed_run::probes;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::{KeyedRng, forget_sites, vary};
-use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
+use crate::triage::{Difference, TriageError, shrink, timeline};
 use reprise_plan::{
-    Action, Catalog, Failure, FailureKind, Fault, FaultKind, IgnoredSymptom, NodeId, Plan, Seed,
-    Span, Target,
+    Action, Catalog, Failure, FailureKind, Fault, FaultKind, NodeId, Plan, Span, Target,
 };
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
 /// So many jobs get through a round with little waiting for its longest run.
@@ -41,10 +34,6 @@ const SWEEP_EVENTS_MAX: u64 = 600_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
 const SHRINKS_MAX: usize = 6;
-/// How many other violations a recorded failure is run past, to see whether it still has the bug.
-const OTHERS_IGNORED_MAX: usize = 3;
-/// A failure is new if so many plans show it that the old build passes.
-const NEW_FAILURES_MIN: usize = 8;
 /// The most that is added to one fault.
 const STRETCH_MAX: Span = Span::secs(60);
 /// Keeps these variations' luck apart from that of the earlier ones.
@@ -213,185 +202,6 @@ impl<'a> ExtendedSearch<'a> {
         Ok(tried)
     }
 
-    /// Another bug may now end a recorded failure's run, and so hide a bug that was only delayed. A
-    /// violation is ignored, and anything else avoided by leaving out faults. A run that cannot be
-    /// taken to its end proves nothing.
-    fn look_past(&mut self, mut plan: Plan, mut run: Run) -> Result<(), TriageError> {
-        let Comparison { after, original: Some(original), .. } = self.comparison else {
-            return Ok(());
-        };
-        let has_symptom = |it: &Failure| FailureType::of(original).covers(&FailureType::of(it));
-        let (recorded, mut due, mut ignored) = (plan.clone(), None, 0);
-        while self.seen.verdict == Verdict::Fixed
-            && let Some(other) = obstacle(&run)
-        {
-            if run.failure.as_ref().is_some_and(has_symptom) {
-                self.still_failing.get_or_insert_with(|| (plan.clone(), run.clone()));
-            }
-            // It hides nothing if it is what ended the run on the old build.
-            if has_symptom(&other) {
-                let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
-                let Some(old @ Run { failure: Some(failure), .. }) = &old else { break };
-                // In the same words, it may yet have been the bug in question there.
-                if Difference::between(failure, &other).is_none()
-                    && (run.simulated == old.simulated
-                        || Difference::between(original, &other).is_some())
-                {
-                    break;
-                }
-            }
-            let Failure { kind, property, symptom, .. } = other.clone();
-            let is_ignorable = kind == FailureKind::Violation
-                && run.failure.is_some()
-                && !has_symptom(&other)
-                && ignored < OTHERS_IGNORED_MAX;
-            let plans = if is_ignorable {
-                ignored += 1;
-                let (mut plan, property, symptom) =
-                    (plan.clone(), property.clone(), symptom.clone());
-                plan.report.ignore.push(IgnoredSymptom { property, symptom });
-                vec![plan]
-            } else {
-                if due.is_none() {
-                    let old = self.run_on_old(std::slice::from_ref(&recorded), original)?.remove(0);
-                    let old = old.filter(|it| it.failure.as_ref().is_some_and(has_symptom));
-                    due = old.map(|it| it.simulated);
-                }
-                due.map_or(Vec::new(), |due| without_faults_between(&plan, due, run.simulated))
-            };
-            let batch = run_all(*after, &plans)?;
-            self.seen.cpu += batch.cpu;
-            let runs = plans.into_iter().zip(batch.runs).filter_map(|(it, run)| Some((it, run?)));
-            // Of those that are equally good, the first has the most faults.
-            let best = runs.min_by_key(|(_, run)| {
-                let end = obstacle(run).map(|_| Reverse(run.simulated));
-                (
-                    run.failure
-                        .as_ref()
-                        .is_none_or(|it| Difference::between(original, it).is_some()),
-                    end,
-                )
-            });
-            let Some(best) = best else {
-                plan.report.stop_ignoring(&property, &symptom);
-                let run = Run { failure: Some(other), ..run };
-                self.hold_against(Verdict::Inconclusive, Source::CutShort, plan, run);
-                break;
-            };
-            (plan, run) = best;
-            if shows(original, &run.failure) {
-                self.judge(Source::Seed, plan.clone(), run.clone())?;
-            }
-        }
-        Ok(())
-    }
-
-    fn judge(&mut self, source: Source, plan: Plan, run: Run) -> Result<(), TriageError> {
-        if run.failure.is_none() || self.seen.verdict == Verdict::NotFixed {
-            return Ok(());
-        }
-        let new = self.observe(run);
-        if !new.same_property || self.lacked_feature(&new).is_some() {
-            self.judge_other(source, plan, new)
-        } else if self.take_shrink() {
-            self.shrink_and_judge(source, plan, new)
-        } else {
-            self.hold_against(Verdict::Inconclusive, source, plan, new.run);
-            Ok(())
-        }
-    }
-
-    /// A long run hits nearly every probe, so only a shrunk plan shows which bug it is.
-    fn shrink_and_judge(
-        &mut self,
-        source: Source,
-        plan: Plan,
-        new: Observed,
-    ) -> Result<(), TriageError> {
-        let (plan, new) = match shrink(self.comparison.after, &plan) {
-            Err(TriageError::Passes | TriageError::Nondeterministic) => (plan, new),
-            shrunk => {
-                let shrunk = shrunk?;
-                let run = self.comparison.after.run(&shrunk.plan)?;
-                self.seen.cpu += shrunk.cpu + run.cpu;
-                if run.failure.is_some() { (shrunk.plan, self.observe(run)) } else { (plan, new) }
-            }
-        };
-        if self.lacked_feature(&new).is_some() {
-            return self.judge_other(source, plan, new);
-        }
-        let has_other_needs =
-            source != Source::Stretched && self.has_other_needs(&plan, &new.run)?;
-        // A seed that shares no more than the symptom, or has other needs, could be any bug.
-        let is_probe = |feature: &Difference| matches!(feature, Difference::Probe(_));
-        let shares_probes = self.required.iter().any(is_probe)
-            && !self.required.iter().any(|feature| new.missing.contains(feature));
-        let is_same_bug = (source != Source::Seed || shares_probes) && !has_other_needs;
-        let verdict = if is_same_bug { Verdict::NotFixed } else { Verdict::Inconclusive };
-        self.hold_against(verdict, source, plan, new.run);
-        Ok(())
-    }
-
-    /// A failure that is not the bug in question may still be the edit's doing.
-    fn judge_other(
-        &mut self,
-        source: Source,
-        plan: Plan,
-        new: Observed,
-    ) -> Result<(), TriageError> {
-        let failure = new.run.failure.as_ref().expect("only failures are judged");
-        let (difference, mut is_new) = (self.lacked_feature(&new), false);
-        if !self.is_old(failure, &difference) {
-            self.run_on_old(std::slice::from_ref(&plan), failure)?;
-        }
-        if !self.is_old(failure, &difference) && self.take_shrink() {
-            is_new = self.passes_only_on_old(&plan, failure)? >= NEW_FAILURES_MIN;
-        }
-        if self.is_old(failure, &difference) {
-            let first = OtherBug { runs: 0, plan, difference };
-            self.seen.others.entry(FailureType::of(failure)).or_insert(first).runs += 1;
-        } else if is_new && failure.kind != FailureKind::Unsupported {
-            self.hold_against(Verdict::NotFixed, Source::NewFailure, plan, new.run);
-        } else {
-            let source = if new.same_property { source } else { Source::NewFailure };
-            self.hold_against(Verdict::Inconclusive, source, plan, new.run);
-        }
-        Ok(())
-    }
-
-    /// Counts the variations of a plan that show its failure on the new build, and pass on the old.
-    /// The plan alone says little, since the two builds have different luck.
-    fn passes_only_on_old(&mut self, plan: &Plan, failure: &Failure) -> Result<usize, TriageError> {
-        let after = self.comparison.after;
-        let (plans, new) = if is_nondeterminism(failure) {
-            // It cannot be shrunk, so the whole plan is run with other luck.
-            let luck = |number| Seed(plan.luck.0.wrapping_add(number));
-            let plans = (0..ROUND as u64).map(|number| Plan { luck: luck(number), ..plan.clone() });
-            let plans: Vec<_> = plans.collect();
-            let new = run_all(&Checking(after), &plans)?;
-            (plans, new)
-        } else {
-            let shrunk = match analyse(after, plan) {
-                Err(TriageError::Passes | TriageError::Nondeterministic) => return Ok(0),
-                shrunk => shrunk?,
-            };
-            let mut plans = vec![shrunk.plan];
-            plans.extend(shrunk.variations.plans(after.catalog()));
-            let new = run_all(after, &plans)?;
-            (plans, new)
-        };
-        let old = self.run_on_old(&plans, failure)?;
-        self.seen.cpu += new.cpu;
-        let pairs =
-            old.iter().zip(&new.runs).filter_map(|(old, new)| old.as_ref().zip(new.as_ref()));
-        // A mismatch's symptom is a diagnosis, which can differ from run to run.
-        let recurs = |new: &Option<Failure>| match is_nondeterminism(failure) {
-            true => new.as_ref().is_some_and(is_nondeterminism),
-            false => shows(failure, new),
-        };
-        Ok(pairs.filter(|(old, new)| old.failure.is_none() && recurs(&new.failure)).count())
-    }
-
     /// Runs plans on the old build, in a way that can show the failure `sought`.
     fn run_on_old(
         &mut self,
@@ -418,20 +228,6 @@ impl<'a> ExtendedSearch<'a> {
         }
     }
 
-    /// If only a probe tells a failure from the bug in question, the old build's must lack that
-    /// probe too. Otherwise the bug itself would pass for it.
-    fn is_old(&self, failure: &Failure, difference: &Option<Difference>) -> bool {
-        let probe = difference.as_ref().filter(|it| matches!(it, Difference::Probe(_)));
-        self.old_failures.iter().any(|(old, missing)| {
-            Difference::between(old, failure).is_none()
-                && probe.is_none_or(|it| missing.contains(it))
-        })
-    }
-
-    fn take_shrink(&mut self) -> bool {
-        self.shrinks_left.checked_sub(1).map(|left| self.shrinks_left = left).is_some()
-    }
-
     fn hold_against(&mut self, verdict: Verdict, source: Source, plan: Plan, run: Run) {
         if verdict == Verdict::NotFixed || self.seen.counterexample.is_none() {
             let failure = run.failure.expect("only failures are judged");
@@ -440,54 +236,9 @@ impl<'a> ExtendedSearch<'a> {
         self.seen.verdict = verdict;
     }
 
-    fn lacked_feature(&self, new: &Observed) -> Option<Difference> {
-        let can_tell = self.is_proven && new.same_property;
-        new.missing.iter().find(|feature| can_tell && self.required.contains(feature)).cloned()
-    }
-
-    /// Whether a shrunk failure has a kind of fault that the original lacks, or its faults lead to
-    /// a probe that no catch hit.
-    fn has_other_needs(&mut self, plan: &Plan, run: &Run) -> Result<bool, TriageError> {
-        let Comparison { before, after, trials, .. } = self.comparison;
-        let Some(before) = before.filter(|_| self.is_proven) else { return Ok(false) };
-        let faultless = after.run(&Plan { faults: Vec::new(), ..plan.clone() })?;
-        self.seen.cpu += faultless.cpu;
-        let catches = self.comparison.old_failures().filter(|old| old.fails_like_original());
-        let mut known = probes(after.catalog(), &faultless);
-        known.extend(catches.flat_map(|catch| probes(before.catalog(), &catch.run)));
-        let kinds =
-            |plan: &Plan| BTreeSet::from_iter(plan.faults.iter().map(|it| it.action.kind()));
-        Ok(!probes(after.catalog(), run).is_subset(&known)
-            || !kinds(plan).is_subset(&kinds(&trials[0].plan)))
-    }
-
     fn observe(&self, run: Run) -> Observed {
         self.comparison.observe(self.comparison.after.catalog(), run)
     }
-}
-
-/// What ended a run. A failed assertion does so even if it is ignored.
-fn obstacle(run: &Run) -> Option<Failure> {
-    let cut_short = run.outcome.as_ref().filter(|outcome| outcome.cut_short);
-    run.failure.clone().or_else(|| Some(cut_short?.ignored.clone()?.into()))
-}
-
-/// The plan without each fault that began after the bug was `due` and by the run's `end`, and
-/// lastly without all of them. A delayed bug may need any of them, so few should be left out.
-fn without_faults_between(plan: &Plan, due: Span, end: Span) -> Vec<Plan> {
-    let is_between = |fault: &Fault| due < fault.at && fault.at <= end;
-    let mut plans = Vec::new();
-    for (index, _) in plan.faults.iter().enumerate().filter(|(_, fault)| is_between(fault)) {
-        let mut plan = plan.clone();
-        plan.faults.remove(index);
-        plans.push(plan);
-    }
-    if plans.len() > 1 {
-        let mut plan = plan.clone();
-        plan.faults.retain(|fault| !is_between(fault));
-        plans.push(plan);
-    }
-    plans
 }
 
 fn is_nondeterminism(failure: &Failure) -> bool {
