@@ -71,7 +71,7 @@ impl KeptRuns {
         Keeping { kept: self, oracle, build: build.id().clone(), is_new, is_repeatable }
     }
 
-    /// Deletes the file, once there is a verdict. Another `verify` may have done so already.
+    /// Deletes the file, once there is nothing to resume. Another `verify` may have done so already.
     pub fn discard(&self) {
         let _ = std::fs::remove_file(&self.path);
     }

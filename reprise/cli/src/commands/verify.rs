@@ -158,6 +158,10 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         let mut recorded = RecordedPlans::new(source, (plan, former), &after);
         (check.conclude(&mut recorded), recorded.left_out() as u64)
     };
+    // An error may mean that a lent core's runs cannot be trusted.
+    if !concluded.as_ref().is_ok_and(|concluded| concluded.seen.was_stopped) {
+        kept.discard();
+    }
     let Conclusion { seen, not_rerun, is_incomplete, fresh_error } =
         concluded.with_context(|| named.to_string())?;
     unread.map_or(Ok(()), Err)?;
@@ -233,9 +237,6 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         }));
     }
     answer.json["other_failures"] = others.into();
-    if !seen.was_stopped {
-        kept.discard();
-    }
     Ok(answer)
 }
 

@@ -283,12 +283,8 @@ fn deleting_the_assert_that_panicked_is_no_fix() {
     let found = workdir.json(1, &format!("hunt {buggy} --seeds 0..9 -j1"));
     let verify = format!("verify {} -j2 --seeds 0", text(&found["findings"][0]["id"]));
     workdir.plant("fixed", &[]);
-    // A build carries its source.
-    let (mut executable, check) =
-        (std::fs::read(workdir.path("fixed")).unwrap(), b"assert!(!panics");
-    let start = executable.windows(check.len()).rposition(|it| it == check).unwrap();
-    executable[start..][..2].copy_from_slice(b"//");
-    std::fs::write(workdir.path("unchecked"), executable).unwrap();
+    std::fs::copy(workdir.path("fixed"), workdir.path("unchecked")).unwrap();
+    workdir.edit_source("unchecked", "assert!(!panics", "//");
     assert!(workdir.run(&format!("{verify} --build ./unchecked")).text(3).contains("`assert!`"));
     workdir.json(125, &format!("{verify} --build ./unchecked --bisect"));
     workdir.json(0, &format!("{verify} --build ./fixed"));

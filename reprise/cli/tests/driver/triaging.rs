@@ -85,13 +85,8 @@ fn verify_goes_on_where_it_was_stopped_and_comes_to_the_same_verdict() {
 fn a_looser_check_is_no_fix_unless_the_user_vouches_for_it() {
     let workdir = Workdir::new();
     let id = first_finding(&workdir)["id"].take();
-    // A build carries its source.
-    let mut executable = std::fs::read(&*CLEAN).unwrap();
-    let limit = b"ticket < floor";
-    let start = executable.windows(limit.len()).rposition(|bytes| bytes == limit).unwrap();
-    executable[start..][..limit.len()].copy_from_slice(b"ticket+9<floor");
-    workdir.plant("looser", &[]);
-    std::fs::write(workdir.path("looser"), executable).unwrap();
+    std::fs::copy(&*CLEAN, workdir.path("looser")).unwrap();
+    workdir.edit_source("looser", "ticket < floor", "ticket+9<floor");
 
     let verify = format!("verify {} --build ./looser --seeds 0 -j2", text(&id));
     assert_eq!(workdir.json(3, &verify)["changed_check"], "`check` in tests/testbed/src/system.rs");

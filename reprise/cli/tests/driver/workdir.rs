@@ -75,6 +75,14 @@ impl Workdir {
         number(&plan["settings"]["lot"]) % 10_000
     }
 
+    /// Overwrites the start of some text in the source that a build carries. Its code stays as it is.
+    pub fn edit_source(&self, build: &str, old: &str, new: &str) {
+        let mut executable = std::fs::read(self.path(build)).unwrap();
+        let start = executable.windows(old.len()).rposition(|bytes| bytes == old.as_bytes());
+        executable[start.unwrap()..][..new.len()].copy_from_slice(new.as_bytes());
+        std::fs::write(self.path(build), executable).unwrap();
+    }
+
     /// `reprise` with these words, among which `CLEAN`, `BUGGY` and `STUCK` stand for those builds.
     pub fn command(&self, words: &str) -> Command {
         let mut command = Command::new(REPRISE);

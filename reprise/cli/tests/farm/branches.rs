@@ -153,6 +153,22 @@ fn a_standing_hunt_keeps_a_sample_of_an_open_bugs_short_runs_and_all_its_seeds()
 }
 
 #[test]
+fn a_commit_that_lacks_the_assert_is_not_the_last_good_one() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let unchecked = cluster.workdir.plant("unchecked", &[]);
+    cluster.workdir.edit_source("unchecked", "assert!(!panics", "//");
+    cluster.json(0, &format!("hunt {unchecked} --branch main --commit aaaaaaa --seeds 0..1"));
+    let buggy = cluster.workdir.plant("buggy", &["# even lots panic at boot"]);
+    let commit = "--branch main --commit bbbbbbb --parent aaaaaaa";
+    cluster.json(0, &format!("hunt {buggy} {commit} --follow --budget 2"));
+    let cause = || cluster.json(0, "findings --branch main")["findings"][0]["cause"].take();
+    crate::workdir::wait_until(|| !cause().is_null());
+    assert_eq!(cause()["last_good"], Value::Null);
+    assert_eq!(cause()["first_bad"]["id"], "bbbbbbb");
+}
+
+#[test]
 fn a_bad_webhook_is_refused_without_being_shown() {
     let reply =
         Workdir::new().run("farm serve --listen 127.0.0.1:0 --webhook ftp://127.0.0.1/secret");

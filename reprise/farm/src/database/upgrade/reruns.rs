@@ -36,7 +36,7 @@ pub(super) fn upgrade(sql: &mut Sql) -> Result<(), Error> {
     sql.long_script(
         r#"UPDATE tracked_findings SET state = replace(state, '"is_seen_late":false', '"is_seen_late":true')
            WHERE closed > 0 AND (id, system, branch) IN (
-               SELECT finding, system, branch FROM comparisons JOIN reruns USING (campaign));
+               SELECT finding, system, branch FROM comparisons WHERE is_later = 1 AND covered <> '{}');
            ALTER TABLE comparisons DROP COLUMN covered"#,
     )
 }

@@ -7,7 +7,9 @@ use crate::api::{Comparison, End, Presence};
 use reprise_campaign::RecheckTask;
 use reprise_campaign::recheck::{FixCheck, PlanSource, RecordedFailures, RecordedPlans};
 use reprise_driver::runner::{Build, BuildId, RunError};
-use reprise_driver::triage::{BugOrigin, BuildOracle, Change, TriageError, Verdict};
+use reprise_driver::triage::{
+    BugOrigin, BuildOracle, Change, TriageError, Verdict, changed_check, deleted_check,
+};
 use reprise_plan::FailureKind;
 use std::time::Duration;
 
@@ -23,7 +25,7 @@ pub fn judge(
 ) -> Result<End, LeaseError> {
     let work = |[before, after]: [BuildOracle; 2]| match task.finding.failure.kind {
         _ if own.id() == other.id() => Ok(Presence::Present),
-        _ if !is_later => on_earlier(Change { head: &before, base: &after }, task),
+        _ if !is_later => on_earlier(Change { head: &before, base: &after }, [own, other], task),
         FailureKind::Nondeterminism => {
             on_later([&before.running_twice(), &after.running_twice()], [own, other], comparison)
         }
@@ -37,11 +39,20 @@ pub fn judge(
     }))
 }
 
-fn on_earlier(change: Change<'_>, task: &RecheckTask) -> Result<Presence, TriageError> {
+fn on_earlier(
+    change: Change<'_>,
+    builds: [&Build; 2],
+    task: &RecheckTask,
+) -> Result<Presence, TriageError> {
+    let has_the_check = || {
+        let ([own, earlier], bug) = (builds.map(Build::sources), &task.finding.failure);
+        deleted_check(bug, &own, &earlier).is_none() && changed_check(bug, &own, &earlier).is_none()
+    };
     Ok(match change.attribute(&task.finding.example())?.origin {
         BugOrigin::Inherited => Presence::Present,
-        BugOrigin::Introduced => Presence::Absent,
-        BugOrigin::Undecided => Presence::Undecided,
+        // Without the check, a build may have the bug and never show it.
+        BugOrigin::Introduced if has_the_check() => Presence::Absent,
+        BugOrigin::Introduced | BugOrigin::Undecided => Presence::Undecided,
     })
 }
 
