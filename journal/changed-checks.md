@@ -11,7 +11,8 @@ Their symptoms are not on record, so every function that names the property coun
 | Rule | Whole fixes that are `inconclusive`, of 167 |
 |---|--:|
 | Follow functions anywhere | 23 |
-| **Follow constants anywhere, and functions only in the same crate** | **0** |
+| Follow constants anywhere, and functions only in the same crate | 0 |
+| **The same, and fields that are given a constant and never assigned to** | **0** |
 
 The 23 were checks that really call the store's code to read a disk or a quorum, and common method names such as `recover`, `wait` and `write`.
 All 152 of the store's patches are in another crate than its checks, so the 15 of the examples are the only evidence for systems in one crate.
@@ -20,7 +21,7 @@ All 152 of the store's patches are in another crate than its checks, so the 15 o
 |---|---|
 | Compare the check's whole file | An `always!` stands in the very file that a fix edits. |
 | Follow every `let` | A fix often changes how the asserted value is computed. Only a variable that serves nothing but the assertion is followed. |
-| Follow fields and parameters | They hold the state that a fix changes. So a limit that is kept in one still goes unnoticed. |
+| Follow every field, and parameters | They hold the state that a fix changes. So a limit that is computed or passed on still goes unnoticed. |
 
 `--trust-check` is off by default. It gains a `fixed` for an edit that touches the check without loosening it, on the user's word.
 

@@ -156,7 +156,8 @@ impl RecheckTask {
         (self.gone_on, self.verified) = (Some(fix.build), Some(fix.passes));
     }
 
-    /// From now on the failures that have passed on a fix only get a spot check.
+    /// From now on the failures that have passed on a fix only get a spot check. It goes by names alone, so
+    /// an occurrence that has gained failures since must come from another task, as it does on a farm.
     pub fn excuse(&mut self, Passes(passed): &Passes) {
         self.backlog.retain(|name| !passed.contains_key(name));
         for failures in &mut self.sample {

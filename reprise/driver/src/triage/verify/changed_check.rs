@@ -3,12 +3,16 @@
 //!
 //! A check is an assertion's condition, or a function of the system's own that reports the violation. Its
 //! source includes every function, constant and macro that it names, and all that those name in turn.
-//! Fields are not followed, since they hold the state that a fix is meant to change. Nor are the functions
-//! of another crate, since that is how a check reads the system that it tests. See journal/changed-checks.md.
+//! It also includes the `limits` that it reads. Other fields are not followed, since they hold the state that
+//! a fix is meant to change. Nor are the functions of another crate, since that is how a check reads the system
+//! that it tests. See journal/changed-checks.md.
+
+mod limits;
 
 use super::definitions::{Definition, definitions};
 use super::deleted_check::{Sources, place_of_panic};
 use super::guards::{Kind, Token, guards};
+use limits::{Limit, limits};
 use reprise_plan::{Failure, FailureKind};
 use std::collections::BTreeSet;
 
@@ -28,14 +32,23 @@ pub fn changed_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<
     if due.is_empty() && failure.kind == FailureKind::Violation {
         due = reporting_functions(failure, &before);
     }
+    let (mut unread_limits, new_limits) = (limits(&before), limits(&after));
     let mut seen = BTreeSet::new();
     while let Some(part) = due.pop() {
         let Definition { owner, name, file, .. } = part.within;
         let is_kept = |other: &Definition| {
             (&other.owner, &other.name) == (owner, name) && part.is_kept_in(other)
         };
-        if part.extent != Extent::Condition && !after.iter().any(is_kept) {
+        if part.extent != Extent::Expression && !after.iter().any(is_kept) {
             return Some(format!("`{name}` in {file}"));
+        }
+        for Limit { field, value, within } in
+            unread_limits.extract_if(.., |limit| part.reads(limit.field))
+        {
+            if !new_limits.iter().any(|new| new.field == field && new.value == value) {
+                return Some(format!("`{field}` in {}", within.file));
+            }
+            due.push(Part { within, words: value, extent: Extent::Expression });
         }
         for (index, definition) in before.iter().enumerate() {
             if part.names(definition) && seen.insert(index) {
@@ -55,8 +68,9 @@ struct Part<'a> {
 
 #[derive(PartialEq)]
 enum Extent {
-    /// An assertion's own condition. Other rules compare that, since it may be renamed or made stricter.
-    Condition,
+    /// An assertion's own condition or a limit's value, which other rules compare. A condition may be renamed
+    /// or made stricter.
+    Expression,
     /// A `let` that serves only an assertion.
     Statement,
     Whole,
@@ -73,6 +87,10 @@ impl<'a> Part<'a> {
             Extent::Whole => words == self.words,
             _ => words.windows(self.words.len()).any(|window| window == self.words),
         }
+    }
+
+    fn reads(&self, field: &str) -> bool {
+        self.words.windows(2).any(|pair| pair == [".", field])
     }
 
     fn names(&self, other: &Definition) -> bool {
@@ -136,7 +154,7 @@ fn assertions<'a>(failure: &Failure, all: &'a [Definition]) -> Vec<Part<'a>> {
 }
 
 fn with_its_variables<'a>(within: &'a Definition, condition: Vec<&'a str>) -> Vec<Part<'a>> {
-    let mut parts = vec![Part { within, words: condition, extent: Extent::Condition }];
+    let mut parts = vec![Part { within, words: condition, extent: Extent::Expression }];
     let tokens = &within.tokens;
     for (start, pair) in tokens.windows(2).enumerate().rev() {
         let variable = &*pair[1].text;
@@ -197,8 +215,13 @@ mod tests {
                 self.send(next);
             }
             fn is_sorted(&self) -> bool { self.a < self.b }
-            fn is_overfull(&self) -> bool { self.a > 64 }
-        }"#;
+            fn is_overfull(&self) -> bool { self.a > 64 || self.turn > self.room + self.spare.0 }
+            fn new(size: u64) -> Node {
+                Node { room: 100, spare: Size::of(SPARE), turn: 1, a: size + 21, retry: 40 }
+            }
+            fn tick(&mut self) { self.turn += 1 }
+        }
+        const SPARE: u64 = 33;"#;
     const SYSTEM: &str = r#"
         const PROPERTY: (&str, &str) = ("reads", "Reads are fresh.");
         fn deadline() -> u64 { 30 }
@@ -248,6 +271,11 @@ mod tests {
             (&panic(15), "self.a < self.b", "true", Some("`is_sorted` in node.rs")),
             (&panic(15), "> 64", "> 640", None),
             (&panic(17), "> 64", "> 640", Some("`is_overfull` in node.rs")),
+            (&panic(17), "room: 100", "room: 100 * 9", Some("`room` in node.rs")),
+            (&panic(17), "= 33", "= 330", Some("`SPARE` in node.rs")),
+            (&panic(17), "turn: 1", "turn: 2", None),
+            (&panic(17), "size + 21", "size + 22", None),
+            (&panic(17), "retry: 40", "retry: 400", None),
             (&stale, "{ 30 }", "{ 300 }", Some("`deadline` in system.rs")),
             (&stale, "<= deadline()", "<= deadline() + 1", Some("`check_reads` in system.rs")),
             (&stale, "It is too old.", "It is not the latest.", None),
