@@ -162,7 +162,7 @@ fn a_commit_that_lacks_the_assert_is_not_the_last_good_one() {
     let buggy = cluster.workdir.plant("buggy", &["# even lots panic at boot"]);
     let commit = "--branch main --commit bbbbbbb --parent aaaaaaa";
     cluster.json(0, &format!("hunt {buggy} {commit} --follow --budget 2"));
-    let cause = || cluster.json(0, "findings --branch main")["findings"][0]["cause"].take();
+    let cause = || cluster.json(0, "findings --branch main")["findings"][0]["cause"].clone();
     crate::workdir::wait_until(|| !cause().is_null());
     assert_eq!(cause()["last_good"], Value::Null);
     assert_eq!(cause()["first_bad"]["id"], "bbbbbbb");
