@@ -1,6 +1,6 @@
 //! A campaign is one hunt of one build. Its goal says which seeds to check, and when to stop.
 
-use crate::{Declaration, IgnoredFinding, SeedRange};
+use crate::{Declaration, GateTerms, IgnoredFinding, SeedRange};
 use reprise_driver::runner::{BuildId, Input, Run, RunError, Runner};
 use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::{
@@ -176,6 +176,9 @@ pub struct Goal {
     /// The build from before a change, if only what that change brought is to count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<BuildId>,
+    /// How it is compared with that, or with an ignored finding's first build.
+    #[serde(default, skip_serializing_if = "GateTerms::is_default")]
+    pub gate: GateTerms,
     /// Stop at the first failure that is not ignored.
     pub first: bool,
     /// Shrink a failure of each finding.
@@ -217,6 +220,7 @@ impl Goal {
             reference_report: Reporting::default(),
             own_report_lists: BTreeSet::new(),
             base: None,
+            gate: GateTerms::default(),
             first: false,
             shrink: true,
             recheck: false,
@@ -233,8 +237,13 @@ impl Goal {
         Ok(run)
     }
 
-    /// Whether failures with this symptom are to be ignored.
+    /// Whether its search goes past failures with this symptom.
     pub fn ignores(&self, failure_type: &FailureType) -> bool {
+        self.is_told_to_ignore(failure_type) || self.gate.symptoms.contains(failure_type)
+    }
+
+    /// Whether a declaration, `--ignore` or the profile names this symptom.
+    pub(crate) fn is_told_to_ignore(&self, failure_type: &FailureType) -> bool {
         self.ignore.iter().any(|finding| finding.matches(failure_type))
             || self.profile_ignores(failure_type)
     }
@@ -252,7 +261,7 @@ impl Goal {
     /// Whether such failures are put down to a bug that has a shrunk plan already.
     pub(crate) fn has_plan_for(&self, failure_type: &FailureType) -> bool {
         let mut ignored = self.ignore.iter().filter(|it| it.matches(failure_type));
-        ignored.any(|it| self.base.is_some() || self.declaration(&it.id).is_some())
+        ignored.any(|it| self.declaration(&it.id).is_some())
     }
 
     /// Whether its profile leaves out this symptom, whichever bug causes it.

@@ -2,14 +2,38 @@
 //! over whenever a campaign's findings are replaced: in a copy, and on a farm.
 
 use crate::{Finding, Goal};
-use reprise_driver::triage::FindingId;
+use reprise_driver::runner::BuildId;
+use reprise_driver::triage::{FailureType, FindingId};
 use reprise_plan::Seed;
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
 
 const PASSES_ON_BASE: &str = "its plan passes on the base";
+
+/// All that a comparison needs besides its campaign's failures and the two builds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct GateTerms {
+    /// The base's common violations. The search goes past them, but each failure still needs a receipt.
+    pub symptoms: Vec<FailureType>,
+    /// The base's properties and assertions that the change lacks or has altered, and has not named as removed.
+    pub lost_checks: Vec<String>,
+    /// The CPU time for searching and comparing together.
+    pub total_budget: Option<Duration>,
+    /// Whether the comparison ends at the first failure that counts.
+    pub stops_at_first: bool,
+}
+
+impl GateTerms {
+    pub(crate) fn is_default(&self) -> bool {
+        *self == GateTerms::default()
+    }
+}
 
 /// Puts those of the `compared` findings that have an origin in a list of their campaign's findings.
 pub fn keep_comparisons(compared: &[Finding], findings: &mut Vec<(Finding, Vec<Seed>)>) {
     for compared in compared.iter().filter(|it| it.attribution.is_some()) {
+        let has_own_symptom = findings.iter().all(|(it, _)| it.failure_type != compared.failure_type);
         match findings.iter_mut().find(|(it, _)| it.id == compared.id) {
             Some((listed, _)) if listed.failure_type == compared.failure_type => {
                 *listed = Finding { seeds: listed.seeds, ..compared.clone() };
@@ -17,6 +41,8 @@ pub fn keep_comparisons(compared: &[Finding], findings: &mut Vec<(Finding, Vec<S
             None if !compared.told_apart_from().is_empty() => {
                 list_apart(compared.clone(), findings)
             }
+            // It came second in its runs, or only a recheck had it.
+            None if has_own_symptom => findings.push((compared.clone(), Vec::new())),
             _ => {}
         }
     }
@@ -34,9 +60,28 @@ fn list_apart(new: Finding, findings: &mut Vec<(Finding, Vec<Seed>)>) {
 }
 
 impl Goal {
-    /// Whether its failures may be compared with another build's: its base, or an ignored finding's first.
+    /// Makes it a gate against this base. Any failure may turn out to be inherited, so none ends the search,
+    /// and only the comparison knows which to shrink.
+    pub fn compare_with(&mut self, base: BuildId, terms: GateTerms) {
+        self.base = Some(base);
+        self.gate = terms;
+        self.first = false;
+        self.shrink = false;
+        if !self.gate.symptoms.is_empty() {
+            self.tell_runs_what_to_ignore();
+        }
+    }
+
+    /// Whether it can pass only once its failures have been compared with another build's: its base, or an
+    /// ignored finding's first.
+    pub fn is_due_a_comparison(&self) -> bool {
+        self.base.is_some() || self.ignore.iter().any(|ignored| ignored.first_build.is_some())
+    }
+
+    /// Whether a comparison may add to its findings. One that a base has told from an ignored bug is compared
+    /// again even if none is due.
     pub fn may_be_compared(&self) -> bool {
-        self.base.is_some() || self.ignore.iter().any(|it| self.declaration(&it.id).is_none())
+        self.base.is_some() || !self.ignore.is_empty()
     }
 }
 

@@ -1,9 +1,10 @@
 //! Why a finding does not count. A campaign passes only if each of its findings has an [`Excuse`], and
 //! the exit status, the reports and a farm's lists all go by that.
 
-use crate::{Finding, Goal, IgnoredFinding, Profile};
-use reprise_driver::triage::BugOrigin;
+use crate::{Finding, Goal, Profile, IgnoredFinding};
+use reprise_driver::triage::{BugOrigin, FailureType};
 use reprise_plan::{IgnoredSymptom, Reporting};
+use std::collections::BTreeSet;
 
 /// Why a finding does not keep its campaign from passing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,7 +28,7 @@ impl Excuse {
 impl Finding {
     /// Why it does not count, if it does not. What a comparison with the base has shown comes first.
     pub fn excuse(&self) -> Option<Excuse> {
-        match self.attribution.map(|it| it.origin) {
+        match self.attribution.as_ref().map(|it| it.origin) {
             Some(BugOrigin::Inherited) => Some(Excuse::Inherited),
             Some(BugOrigin::Introduced | BugOrigin::Undecided) => None,
             None => self.ignored.then_some(Excuse::Ignored),
@@ -99,13 +100,17 @@ impl Goal {
         }
     }
 
+    /// The symptoms that its runs go past, though each failure needs a receipt.
+    pub fn passed_symptoms(&self) -> BTreeSet<&FailureType> {
+        self.ignore.iter().map(|ignored| &ignored.failure_type).chain(&self.gate.symptoms).collect()
+    }
+
     /// From the profile, the list reaches every plan, so that a seed replays as it was hunted.
-    fn tell_runs_what_to_ignore(&mut self) {
-        let of_findings =
-            self.ignore.iter().map(|IgnoredFinding { failure_type, .. }| IgnoredSymptom {
-                property: failure_type.property.clone(),
-                symptom: failure_type.symptom.clone(),
-            });
+    pub(crate) fn tell_runs_what_to_ignore(&mut self) {
+        let of_findings = self.passed_symptoms().into_iter().map(|failure_type| IgnoredSymptom {
+            property: failure_type.property.clone(),
+            symptom: failure_type.symptom.clone(),
+        });
         let symptoms = Vec::from_iter(self.ignored_symptoms().iter().cloned().chain(of_findings));
         self.profile = Some(Profile::with_report_list(self.profile.take(), IGNORE, &symptoms));
     }

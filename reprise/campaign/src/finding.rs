@@ -169,6 +169,10 @@ pub struct IgnoredFinding {
     /// What tells its failures from those of another bug with that symptom.
     #[serde(default)]
     pub bug: KnownBug,
+    /// The build that first showed it, if that is an earlier one. It lacks any bug that was written since and
+    /// looks just like this one, so the failures must be compared with it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_build: Option<BuildId>,
 }
 
 /// A bug that the system declares, as it stood when a campaign began.
@@ -187,11 +191,11 @@ pub struct Declaration {
 impl IgnoredFinding {
     /// One of which nothing else is known.
     pub fn by_symptom(id: FindingId, failure_type: FailureType) -> IgnoredFinding {
-        IgnoredFinding { id, failure_type, is_exact: true, bug: KnownBug::default() }
+        IgnoredFinding { id, failure_type, is_exact: true, bug: KnownBug::default(), first_build: None }
     }
 
     /// Whether failures of this type are the ones to ignore.
-    pub(crate) fn matches(&self, failure_type: &FailureType) -> bool {
+    pub fn matches(&self, failure_type: &FailureType) -> bool {
         self.failure_type == *failure_type
             || (!self.is_exact && self.failure_type.covers(failure_type))
     }

@@ -311,7 +311,7 @@ impl Grouping {
             id,
             aliases,
             label,
-            ignored: self.goal.ignores(failure_type),
+            ignored: self.goal.is_told_to_ignore(failure_type),
             set_apart,
             attribution: None,
             failure_type: plain,

@@ -1,15 +1,16 @@
 //! `--ignore` leaves out a bug, and not its symptom. So each failure that has an ignored finding's
 //! symptom is examined where it happens, on this machine or on a farm's worker.
 //!
-//! One that shows another bug is *set apart*: it is recorded with a mark on its symptom. From there on
+//! In a gate none is examined here, since the comparison with the base looks at them all.
+//!
+//! One that has no receipt, since it differs from the bug, is *set apart*: it is recorded with a mark on its symptom. From there on
 //! it is a failure like any other, and its finding has the plain symptom again.
 
 use crate::guided::failure_id;
 use crate::{Batch, Finding, Goal, Recheck, Totals};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
-use reprise_driver::triage::{FailureType, FindingId, KnownBug, Likeness, Witness};
+use reprise_driver::triage::{FailureType, KnownBug, Likeness, Witness};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
-use std::collections::BTreeSet;
 
 const MARK: &str = ", of another bug than the ignored one";
 
@@ -56,7 +57,7 @@ impl Goal {
         };
         let is_ignored =
             |run: &Run| run.failure.iter().any(|it| self.ignores(&FailureType::of(it)));
-        if is_ignored(&run) && !self.ignore.is_empty() {
+        if is_ignored(&run) && !self.ignore.is_empty() && self.base.is_none() {
             let plan = self.plan(runner, seed)?;
             let totals = &mut batch.tally.totals;
             for other in self.examine(runner, catalog, &plan, is_shown, totals)?.set_apart {
@@ -79,33 +80,15 @@ impl Goal {
         totals.recheck_cpu += run.cpu * u32::from(self.base.is_some());
     }
 
-    /// Whether a plan's failure with this symptom is put down to one of the `chosen` ignored findings.
-    pub fn is_put_down_to(
-        &self,
-        chosen: impl Fn(&FindingId) -> bool,
-        (runner, catalog): (&mut Runner, &Catalog),
-        (plan, failure_type): (&Plan, &FailureType),
-    ) -> Result<bool, RunError> {
-        let mut goal = self.clone();
-        goal.ignore.retain(|it| chosen(&it.id));
-        let examined =
-            goal.examine(runner, catalog, plan, |it| it == failure_type, &mut Totals::default())?;
-        Ok(!examined.left_out.is_empty())
-    }
-
-    /// Whether it ignores, not this finding, but a bug that only a base could tell from it.
+    /// Whether it goes past, not this finding, but an older bug that only a base could tell from it.
     pub(crate) fn ignores_older_twin_of(&self, finding: &Finding) -> bool {
-        // An earlier version's record does not say how much of it the old bug alone would fail.
-        let can_tell = finding.variations.failed_on_base.is_some()
-            || finding.attribution.is_none_or(|it| it.failed_on_base == 0);
-        can_tell
-            && !finding.told_apart_from().is_empty()
-            && self.ignore.iter().any(|it| finding.failure_type.covers(&it.failure_type))
-            && self.ignore.iter().all(|it| it.id != finding.id)
+        !finding.told_apart_from().is_empty()
+            && self.passed_symptoms().into_iter().any(|passed| finding.failure_type.covers(passed))
+            && self.ignore.iter().all(|ignored| ignored.id != finding.id)
     }
 
     /// Sets a recheck's failures apart if it has found such a twin. Only a later declaration, or its own
-    /// name, excuses that bug.
+    /// name, excuses that bug, until a new comparison shows that only the old one is left.
     pub(crate) fn keep_apart(
         &self,
         runner: &mut Runner,
@@ -122,13 +105,18 @@ impl Goal {
             return Ok(recheck);
         }
         let mut remaining = recheck.remaining.iter_mut();
-        if let Some(own) = remaining.find(|it| FailureType::of(&it.failure) == failure_type)
-            && !self.is_put_down_to(
-                |id| !others.contains(id),
-                (runner, catalog),
-                (&own.plan, &failure_type),
-            )?
-        {
+        let Some(own) = remaining.find(|it| FailureType::of(&it.failure) == failure_type) else {
+            return Ok(recheck);
+        };
+        let later = self.ignore.iter().filter(|ignored| !others.contains(&ignored.id));
+        let later = later.filter(|ignored| ignored.matches(&failure_type));
+        let later = Vec::from_iter(later.map(|ignored| &ignored.bug));
+        let mut run = |plan: &Plan| runner.run(&Input::Plan(plan));
+        let mut is_excused = false;
+        if !later.is_empty() && let Some(witness) = Witness::find(&own.plan, &failure_type, &mut run)? {
+            is_excused = matches!(KnownBug::examine(&later, &witness, catalog, run)?, Likeness::Excused(_));
+        }
+        if !is_excused {
             own.failure.evidence.insert(0, Finding::unlike_on_base(&others));
             own.failure.symptom += MARK;
             recheck.reproduced_as = Some(marked(&failure_type));
@@ -146,36 +134,35 @@ impl Goal {
         may_show: impl Fn(&FailureType) -> bool,
         totals: &mut Totals,
     ) -> Result<Examined, RunError> {
-        let failure_types = BTreeSet::from_iter(self.ignore.iter().map(|it| &it.failure_type));
         let mut examined = Examined::default();
-        for failure_type in
-            failure_types.into_iter().filter(|it| may_show(it) && !self.profile_ignores(it))
-        {
+        let failure_types = self.passed_symptoms().into_iter();
+        for failure_type in failure_types.filter(|it| may_show(it) && !self.profile_ignores(it)) {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
-            let known = Vec::from_iter(ignored.clone().map(|it| match self.declaration(&it.id) {
-                Some(_) => it.bug.clone().into_declared(),
-                None => it.bug.clone(),
-            }));
-            let known = Vec::from_iter(&known);
-            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default())
-            {
-                totals.ignored_undecided += 1;
+            let known = Vec::from_iter(ignored.clone().map(|ignored| &ignored.bug));
+            // Such a failure may take seconds to repeat, and no run could add to its symptom.
+            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default()) {
+                match KnownBug::default().is_only_words(failure_type) {
+                    true => totals.ignored_undecided += 1,
+                    false => totals.ignored_alike += 1,
+                }
                 continue;
             }
-            let run = |plan: &Plan| {
+            let mut run = |plan: &Plan| {
                 runner.run(&Input::Plan(plan)).inspect(|run| self.charge_for_failure(run, totals))
             };
-            let likeness = KnownBug::examine(&known, (plan, failure_type), catalog, run)?;
-            totals.ignored_alike += u64::from(matches!(likeness, Likeness::Same(_)));
-            totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided(_)));
-            let (mut other, difference) = match likeness {
-                Likeness::Other(other, difference) => (*other, difference),
-                Likeness::Same(alike) | Likeness::Undecided(alike) => {
-                    examined.left_out.push(*alike);
-                    continue;
-                }
-                Likeness::NotShown => continue,
+            let Some(witness) = Witness::find(plan, failure_type, &mut run)? else { continue };
+            if self.base.is_some() {
+                examined.left_out.push(witness);
+                continue;
+            }
+            let likeness = KnownBug::examine(&known, &witness, catalog, run)?;
+            totals.ignored_alike += u64::from(matches!(likeness, Likeness::Excused(_)));
+            totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided));
+            let Likeness::Other(other, difference) = likeness else {
+                examined.left_out.push(witness);
+                continue;
             };
+            let mut other = *other;
             // It is to be a finding's example, so it gets its second run as any other does.
             let checked = runner.check(&Input::Plan(&other.plan))?;
             self.charge_for_failure(&checked, totals);

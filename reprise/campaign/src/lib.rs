@@ -29,7 +29,7 @@ mod verdict;
 
 pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
-pub use compared::keep_comparisons;
+pub use compared::{GateTerms, keep_comparisons};
 pub use error::Error;
 pub use excuse::Excuse;
 pub use finding::{Declaration, EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};

@@ -18,8 +18,8 @@ pub struct Report {
     pub status: CampaignStatus,
     /// Where it came from, unless it was run here.
     pub origin: Option<Origin>,
-    /// If it has been compared with a base, the campaigns that came before it in the same hunt. Their
-    /// results are included here.
+    /// If it has been compared with a base, the campaigns that an earlier version made before it in the same
+    /// hunt. Their results are included here.
     pub earlier_rounds: Option<Vec<CampaignId>>,
     /// Its sums.
     pub totals: Totals,

@@ -40,10 +40,10 @@ pub struct Totals {
     /// Which those are, up to [`Totals::ALSO_IGNORED_SEEDS_MAX`] in all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub also_ignored_seeds: BTreeMap<String, Vec<Seed>>,
-    /// The failures with an ignored finding's symptom that were examined, and are like its bug.
+    /// The failures with an ignored finding's symptom that have its receipt.
     #[serde(default)]
     pub ignored_alike: u64,
-    /// Those of which that could not be told.
+    /// Those that have none, since only its words are known.
     #[serde(default)]
     pub ignored_undecided: u64,
     /// All CPU time: checking, shrinking and the driver's own.

@@ -5,7 +5,7 @@
 //! runs decide that, and those include the rechecks with which it began.
 
 use crate::numbers::{counted, grouped};
-use crate::{CampaignStatus, Finding, Goal, Recheck, Report, Totals};
+use crate::{CampaignStatus, Finding, Goal, IgnoredFinding, Recheck, Report, Totals};
 use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
@@ -73,12 +73,14 @@ impl Report {
     /// What the campaign concludes so far.
     pub fn verdict(&self) -> Verdict {
         let findings = self.findings.iter().map(|stored| &stored.finding);
-        let failures =
-            Vec::from_iter(findings.clone().filter(|it| it.counts()).map(|it| &it.failure));
+        // Until a gate's failures are compared, each may be the base's.
+        let is_waiting = self.campaign.goal.base.is_some() && !self.is_compared();
+        let counts = |finding: &&Finding| finding.counts() && !(is_waiting && finding.attribution.is_none());
+        let failures = Vec::from_iter(findings.clone().filter(counts).map(|it| &it.failure));
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
         let may_be_harmless =
-            !self.campaign.goal.reporting().ignore.is_empty() || !failures.is_empty();
+            !self.campaign.goal.reporting().ignore.is_empty() || !failures.is_empty() || is_waiting;
         match self.shortfall() {
             _ if failures.iter().any(|failure| failure.kind.is_bug()) => Verdict::Failed,
             Some(why) if !is_lagging || may_be_harmless => Verdict::Incomplete(why),
@@ -86,6 +88,11 @@ impl Report {
             _ if failures.is_empty() => Verdict::Passed,
             _ => Verdict::Unsupported,
         }
+    }
+
+    /// Whether its failures have been compared with its base, or with an ignored finding's first build.
+    pub fn is_compared(&self) -> bool {
+        self.earlier_rounds.is_some()
     }
 
     /// How the campaign has fallen short of its goal, if it has. A farm's word that it has finished
@@ -108,7 +115,7 @@ impl Report {
                     totals: &self.totals,
                     rechecks: &self.rechecks,
                     counting: &Vec::from_iter(findings.filter(|it| it.counts())),
-                    is_compared: self.earlier_rounds.is_some(),
+                    is_compared: self.is_compared(),
                 };
                 done.shortfall()?
             }
@@ -128,7 +135,7 @@ pub struct WorkDone<'a> {
     pub rechecks: &'a [Recheck],
     /// Its findings that have no excuse.
     pub counting: &'a [&'a Finding],
-    /// Whether its comparison with a base has been concluded.
+    /// Whether the comparison that it was due has been concluded.
     pub is_compared: bool,
 }
 
@@ -139,7 +146,7 @@ impl WorkDone<'_> {
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some() || goal.runs.is_some();
         Some(if goal.base.is_some() && !self.is_compared {
-            "is only a part of a comparison with a base; run `hunt --base` for the verdict".into()
+            "has not been compared with its base; `hunt --resume` does that, given both builds".into()
         } else if goal.first && counting.iter().any(|it| goal.looks_for(&it.recorded_type())) {
             return None;
         } else if done == 0 && (goal.checks_seeds() || totals.guided.runs == 0) {
@@ -152,11 +159,55 @@ impl WorkDone<'_> {
         {
             // A failure that counts may be what kept the runs from it, and speaks for itself.
             untested
+        } else if counting.is_empty()
+            && let Some(doubt) = self.undecided()
+        {
+            format!("is undecided, since {doubt}")
         } else {
             let (id, why) =
                 self.wanted_rechecks().find_map(|it| Some((&it.id, it.error.as_ref()?)))?;
             format!("could not recheck {id}: {why}")
         })
+    }
+
+    /// Why it cannot pass though no failure counts, if some has no receipt, or the checks are not the base's.
+    fn undecided(&self) -> Option<String> {
+        let WorkDone { goal, totals, rechecks, .. } = *self;
+        if !goal.gate.lost_checks.is_empty() {
+            let names = Vec::from_iter(goal.gate.lost_checks.iter().map(|name| format!("`{name}`")));
+            return Some(format!(
+                "the change has removed or altered the base's check {}; name each with --removed to \
+                 accept that",
+                names.join(" and ")
+            ));
+        }
+        if goal.base.is_some() {
+            return None;
+        }
+        let lacking = rechecks.iter().map(|recheck| recheck.undecided);
+        let lacking = lacking.fold(totals.ignored_undecided, u64::saturating_add);
+        if lacking > 0 {
+            let vague = goal.ignore.iter().filter(|it| it.bug.is_only_words(&it.failure_type));
+            let entries = vague.map(|IgnoredFinding { failure_type, .. }| {
+                let [property, symptom] = [&failure_type.property, &failure_type.symptom]
+                    .map(|text| toml::Value::from(text.as_str()));
+                format!("{{ property = {property}, symptom = {symptom} }}")
+            });
+            return Some(format!(
+                "it has only words to put {} down to an ignored bug, which needs no fault and has no \
+                 probe; put a `sometimes!` at its cause, or accept every bug with its symptom by adding \
+                 `report.ignore = [{}]` to the profile",
+                counted(lacking, "failure"),
+                Vec::from_iter(entries).join(", ")
+            ));
+        }
+        let ignored = goal.ignore.iter().find(|ignored| ignored.first_build.is_some());
+        let IgnoredFinding { id, first_build, .. } = ignored.filter(|_| !self.is_compared)?;
+        Some(format!(
+            "the failures that it put down to {id} have not been compared with build {}, which first \
+             showed that; `hunt --resume` does so, given both builds",
+            first_build.as_ref()?.short()
+        ))
     }
 
     /// What its runs have not got to.

@@ -11,6 +11,7 @@ use reprise_driver::triage::{
     FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
 };
 use reprise_plan::{DeclaredBug, Plan};
+use std::collections::BTreeMap;
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -38,15 +39,28 @@ pub fn ignored_findings(
             history.iter().find(|it| !it.finding.ignored && it.finding.plan == task.finding.plan);
         let origin = origin.and_then(|it| jobs.oracle(&own_build(cx, it).ok()?).ok());
         let oracle = origin.map_or_else(|| jobs.oracle(build), Ok)?;
+        let first = history.iter().rfind(|it| !it.finding.ignored).map(|it| it.build_id.clone());
         match reproduced.or(was_seen_here.then(|| finding.failure_type.clone())) {
             Some(failure_type) => present.push(IgnoredFinding {
                 bug: learn(&oracle, task.finding)?,
+                first_build: first.filter(|first| first != build.id()),
                 ..IgnoredFinding::by_symptom(id, failure_type)
             }),
             None => note(format_args!(
                 "note: this build does not show {id}, so its symptom would be another bug, and is not ignored"
             )),
         }
+    }
+    // A later finding's first build has the earlier ones too, so each symptom needs only that build.
+    let mut latest = BTreeMap::new();
+    for ignored in &present {
+        let first = state.history(&ignored.id)?.into_iter().rfind(|it| !it.finding.ignored);
+        let own = (first.map(|first| first.campaign), ignored.first_build.clone());
+        let best = latest.entry(ignored.failure_type.clone()).or_insert(own.clone());
+        *best = own.max(best.clone());
+    }
+    for ignored in &mut present {
+        ignored.first_build.clone_from(&latest[&ignored.failure_type].1);
     }
     Ok(present)
 }

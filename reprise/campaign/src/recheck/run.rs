@@ -114,9 +114,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn run_its_plans(&mut self) -> Result<bool, RunError> {
         self.try_plan(self.task.finding.plan.clone(), &self.task.profile, Source::Own)?;
         if self.goal.ignores_older_twin_of(&self.task.finding) {
-            // Its other plans were never run on the base, and the old bug may fail even this one.
-            let must_count = self.task.finding.variations.outnumber_the_base();
-            return Ok(self.recurred_as.is_some() && !must_count);
+            // Its other plans were never run on the base, so the old bug may be all that they show.
+            return Ok(self.recurred_as.is_some());
         }
         for RecordedFailures { plan, profile, .. } in &self.task.sample {
             if let Some(plan) = plan

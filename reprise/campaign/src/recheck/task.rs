@@ -44,7 +44,7 @@ pub struct RecheckTask {
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
 /// change which bug that is. Nor must one that shrinks a twin with no base, and may slip to the old bug.
 fn rank(finding: &Finding) -> (bool, bool, bool) {
-    (finding.ignored, !finding.shrunk, finding.variations.failed_on_base.is_none())
+    (finding.ignored, !finding.shrunk, finding.attribution.is_none())
 }
 
 impl RecheckTask {

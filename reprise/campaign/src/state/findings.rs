@@ -31,9 +31,13 @@ impl State {
     ) -> Result<(), Error> {
         // A plan file is there before the database names it, and stays, since its path was shown.
         for (finding, _) in findings {
-            let (path, text) = (self.plan_file(campaign, &finding.id), finding.plan.to_json());
-            if !fs::read_to_string(&path).is_ok_and(|old| old == text) {
-                replace_file(&path, &text)?;
+            let receipts = finding.attribution.iter().flat_map(|found| &found.receipts).enumerate();
+            let receipts = receipts.map(|(place, receipt)| (self.receipt_file(campaign, &finding.id, place), &receipt.plan));
+            for (path, plan) in receipts.chain([(self.plan_file(campaign, &finding.id), &finding.plan)]) {
+                let text = plan.to_json();
+                if !fs::read_to_string(&path).is_ok_and(|old| old == text) {
+                    replace_file(&path, &text)?;
+                }
             }
         }
         let turn = self.write()?;
@@ -137,6 +141,11 @@ impl State {
                 finding,
             })
         })
+    }
+
+    /// The plan with which the base fails, for the receipt at this place among a finding's.
+    pub fn receipt_file(&self, campaign: CampaignId, id: &FindingId, place: usize) -> PathBuf {
+        self.folder(campaign).join(format!("{id}.base-{}.json", place + 1))
     }
 
     pub(super) fn plan_file(&self, campaign: CampaignId, id: &FindingId) -> PathBuf {

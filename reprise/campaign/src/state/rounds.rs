@@ -1,4 +1,5 @@
-//! A hunt with a base is a series of campaigns, its *rounds*. The last one's report covers them all.
+//! Notes that a campaign has been compared with its base. In an earlier version, such a hunt was a series of
+//! campaigns, its *rounds*, and the last one's note names the others.
 
 use super::{State, replace_file};
 use crate::{CampaignId, Error};
@@ -7,11 +8,9 @@ use std::io::ErrorKind;
 use std::path::PathBuf;
 
 impl State {
-    /// Records that the findings of a campaign, and of its earlier rounds, have all been compared with
-    /// the base.
-    pub fn conclude(&self, last: CampaignId, earlier: &[CampaignId]) -> Result<(), Error> {
-        let names = String::from_iter(earlier.iter().map(|round| format!("{round}\n")));
-        replace_file(&self.rounds_file(last), &names)
+    /// Records that a campaign's failures have all been compared.
+    pub fn conclude(&self, campaign: CampaignId) -> Result<(), Error> {
+        replace_file(&self.rounds_file(campaign), "")
     }
 
     /// A campaign's earlier rounds, or `None` if it was not concluded.

@@ -57,6 +57,8 @@ pub struct Args {
     /// Fail only for the bugs that this git revision, or this earlier build, does not have
     #[arg(long, value_name = "REV|BUILD", conflicts_with_all = ["resume", "detach", "background"])]
     base: Option<String>,
+    #[command(flatten)]
+    gate: gate::Options,
     /// Afterwards, run the corpus and some seeds again, and write the lines that they reach to this
     /// file, in lcov's format
     // Shows what a pass did not test. Off because it costs about a third of a short hunt again. Use it
@@ -145,19 +147,11 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
     let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
-    let builds = |id: &_| {
-        // A build that stays missing gets its note.
-        farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
-        cx.earlier_build(id)
-    };
-    let look_for_later_twins =
-        |id, build: &Build| gate::look_for_later_twins(cx, (id, build), args.jobs, builds);
+    let compare = |id| compare(cx, &state, id, farm.as_ref(), args.jobs);
     match (&args.resume, &farm) {
         (Some(name), None) => {
             let (campaign, build) = resume(cx, &state, name.as_deref())?;
-            let id = hunt_here(cx, args, &campaign, &build)?;
-            look_for_later_twins(id, &build)?;
-            return summary(id);
+            return summary(compare(hunt_here(cx, args, &campaign, &build)?)?);
         }
         (Some(name), Some(farm)) => {
             if args.search.corpus.is_some() {
@@ -166,28 +160,9 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                 );
             }
             let status = farm.campaign(cx, name.as_deref())?;
-            let (goal, build_id) = (&status.goal, status.build_id.clone());
-            let may_hide_twins = goal.base.is_none() && goal.may_be_compared();
-            if may_hide_twins {
-                farm.copy_ignored_findings(cx, &state, goal)?;
-            }
+            farm.copy_ignored_findings(cx, &state, &status.goal)?;
             let id = Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, status)?;
-            if may_hide_twins && let Some(build) = builds(&build_id) {
-                look_for_later_twins(id, &build)?;
-                match farm.send_comparison(&state, id) {
-                    // It is a colleague's campaign.
-                    Err(error)
-                        if matches!(
-                            error.downcast_ref(),
-                            Some(Error::Refused { status: 403, .. })
-                        ) =>
-                    {
-                        note(format_args!("note: {error:#}"));
-                    }
-                    sent => sent?,
-                }
-            }
-            return summary(id);
+            return summary(compare(id)?);
         }
         // A wrong address or token should not cost a compilation.
         (None, Some(farm)) => drop(farm.ask(Client::campaigns)?),
@@ -266,18 +241,13 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         }
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
-    let Some(named) = base else {
-        let id = hunt(&goal)?;
-        look_for_later_twins(id, &build)?;
-        farm.iter().try_for_each(|farm| farm.send_comparison(&state, id))?;
-        return conclude(id, None);
-    };
+    let Some(named) = base else { return conclude(compare(hunt(&goal)?)?, None) };
     let base = match named.build(cx, &args.build, &build).context("--base") {
         Ok(base) => base,
         // The change may be the one that adds the simulation, or that mends the build.
         Err(error) => {
             note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
-            let mut answer = conclude(hunt(&goal)?, None)?;
+            let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
             answer.json["base_error"] = format!("{error:#}").into();
             if answer.exit != Exit::Clean {
                 answer.text += &format!("Nothing was compared, because of {error:#}\n");
@@ -285,22 +255,46 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
             return Ok(answer);
         }
     };
-    let of_base = Catalog { package: base.package(), ..Runner::new(&base).catalog()? };
-    if !catalog.is_of_same_system(&of_base) {
-        bail!("--base: build {} is of another system than `{}`", base.id().short(), catalog.system);
-    }
-    if base.id() == build.id() {
-        note("note: the base is the very build that is hunted, so every bug is inherited");
-    }
-    let loan = farm.as_ref().and_then(|it| it.borrow(&build, Some(&base), args.jobs, ALL_CORES));
-    let copy_again = |round| {
-        let Some(farm) = &farm else { return Ok(None) };
-        let follow = |it| Follower::new(cx, farm, FollowerRole::Watcher)?.follow(&state, it);
-        farm.news_of(&state, round)?.map(follow).transpose()
+    let mut gated = goal.clone();
+    let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
+    let id = hunt(&gated)?;
+    gate::charge(&state, id, preparing)?;
+    conclude(compare(id)?, Some((&named, &base)))
+}
+
+/// Makes the comparisons that a campaign is due. On a farm it makes them again after each late failure, and
+/// returns the latest copy.
+fn compare(
+    cx: &Context,
+    state: &State,
+    mut id: CampaignId,
+    farm: Option<&Farm>,
+    jobs: Jobs,
+) -> Result<CampaignId> {
+    let builds = |id: &_| {
+        // A build that stays missing gets its note.
+        farm.iter().for_each(|farm| _ = farm.fetch(cx, id));
+        cx.earlier_build(id)
     };
-    let last = gate::run(&state, [&base, &build], (&goal, args.jobs, loan), hunt, copy_again)?;
-    farm.iter().try_for_each(|farm| farm.send_comparison(&state, last))?;
-    conclude(last, Some((&named, &base)))
+    let borrow = |[head, base]: [&Build; 2]| farm?.borrow(head, Some(base), jobs, ALL_CORES);
+    loop {
+        gate::conclude(state, id, jobs, builds, borrow)?;
+        let report = Report::read(state, id)?;
+        let Some(farm) = farm.filter(|_| report.is_compared()) else { return Ok(id) };
+        let sent = farm.send_comparison(state, id);
+        if report.verdict() == Verdict::Passed && let Some(news) = farm.news_of(state, id)? {
+            id = Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, news)?;
+            continue;
+        }
+        return match sent {
+            // It is a colleague's campaign.
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 403, .. })) => {
+                note(format_args!("note: {error:#}"));
+                Ok(id)
+            }
+            sent => sent.map(|()| id),
+        };
+    }
 }
 
 fn corpus_directory(args: &Args, state: &State) -> PathBuf {
@@ -419,6 +413,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         first: args.first,
         shrink: !args.no_shrink,
         recheck: true,
+        gate: args.gate.terms(),
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);

@@ -260,25 +260,21 @@ impl Farm {
         Ok(self.client.upload_from(std::fs::File::open(build.path())?).map(drop)?)
     }
 
-    /// Tells the farm what a comparison with a base has made of its `last` round and the earlier ones, so
-    /// that later hunts and colleagues have that too.
-    pub fn send_comparison(&self, state: &State, last: CampaignId) -> Result<()> {
-        let report = Report::read(state, last)?;
-        // The farm passes a hunt with no base by itself.
-        let has_passed = report.earlier_rounds.is_some() && report.verdict() == Verdict::Passed;
-        if report.status != reprise_campaign::CampaignStatus::Finished {
+    /// Tells the farm what a comparison has made of a campaign, so that later hunts and colleagues have that
+    /// too. The farm passes any other hunt by itself.
+    pub fn send_comparison(&self, state: &State, copy: CampaignId) -> Result<()> {
+        let report = Report::read(state, copy)?;
+        if !report.is_compared() {
             return Ok(());
         }
-        for &round in report.earlier_rounds.iter().flatten().chain([&last]) {
-            let name = state.origin(round).context("a round is not the farm's")?.name;
-            let failures = state.totals(round)?.seeds_failed;
-            let findings = state.findings(round)?.into_iter().map(|it| it.finding);
-            let compared = findings.filter(|it| it.attribution.is_some()).map(Compared::finding);
-            for conclusion in compared.chain(has_passed.then_some(Compared::Passed { failures })) {
-                self.ask(|client| client.add_comparison(&name, &conclusion)).with_context(
-                    || format!("the comparison is on record here, but cannot be added to {name}"),
-                )?;
-            }
+        let name = &report.origin.as_ref().context("the campaign is not the farm's")?.name;
+        let findings = report.findings.iter().map(|stored| stored.finding.clone());
+        let compared = findings.filter(|finding| finding.attribution.is_some()).map(Compared::finding);
+        let passed = Compared::Passed { failures: report.totals.seeds_failed };
+        for conclusion in compared.chain((report.verdict() == Verdict::Passed).then_some(passed)) {
+            self.ask(|client| client.add_comparison(name, &conclusion)).with_context(|| {
+                format!("the comparison is on record here, but cannot be added to {name}")
+            })?;
         }
         Ok(())
     }

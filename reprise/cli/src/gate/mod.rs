@@ -1,123 +1,214 @@
 //! `hunt --base`, which fails only for the bugs that a change brought.
 //!
-//! It hunts in *rounds*, each of which is an ordinary campaign, here or on a farm. A round stops at its
-//! first finding, which is then compared with the base. If the base has that bug, the next round
-//! ignores it. Every round has the whole budget, since one that is cut short has hardly searched. In
-//! the end the failures that were put down to old bugs are compared with the base too, since a new bug
-//! may look just like one of those. See journal/gate.md.
+//! A gate is one campaign, here or on a farm, with one total budget. [`prepare`] tells its runs to go past
+//! the base's common violations. [`conclude`] then needs only the campaign and the two builds, and looks for
+//! a receipt for each failing run. A hunt that ignores a finding of an earlier build ends in the same way,
+//! with that build as its base. See journal/receipts.md.
 
 mod base;
 mod checkout;
-mod excuses;
 mod judge;
-mod later_twins;
+mod known;
 mod outside;
 
 pub use base::Base;
-pub use later_twins::look_for_later_twins;
 
-use crate::jobs::Jobs;
-use anyhow::Result;
+use crate::commands::seconds;
+use crate::jobs::{Jobs, interrupted};
+use crate::show::note;
+use crate::triage::Triage;
+use anyhow::{Context as _, Result, bail};
 use judge::Judge;
-use reprise_campaign::{CampaignId, CampaignStatus, Goal, Report, SeedRange, State, Totals};
-use reprise_driver::runner::Build;
+use reprise_campaign::{
+    Batch, CampaignId, CampaignStatus, Finding, GateTerms, Goal, Report, State,
+};
+use reprise_driver::runner::{Build, BuildId, Runner};
+use reprise_driver::triage::{Allowance, Change, FailureType, Oracle, TriageError};
 use reprise_farm::Loan;
+use reprise_plan::{Catalog, FailureKind, Seed};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-/// After so many rounds, or once they have together used the budget, one more runs to its limit
-/// whatever it finds.
-const ROUNDS_MAX: usize = 24;
-/// Keeps the seeds of the rounds apart.
-const SEEDS_PER_ROUND: u64 = 1 << 40;
+/// Unless the user gives a total budget, comparing may cost so many times what the search did, or the next.
+const COMPARING_PER_SEARCH: u32 = 5;
+const COMPARING_MIN: Duration = Duration::from_secs(3_600);
+/// The base's common violations are looked for with at most this part of a total budget.
+const PREPARING_PER_BUDGET: u32 = 4;
 
-/// Returns the last round, whose report has the verdict. `hunt` makes a round. `copy_again` gives
-/// a round's new copy, if it has had a late failure.
-pub fn run(
+/// The options that go with `--base`.
+#[derive(clap::Args)]
+pub struct Options {
+    /// Stop comparing once the whole hunt has used this much CPU time. What is not judged by then is
+    /// undecided [default: the search, and five times as much or a core-hour]
+    #[arg(long, value_name = "CORE_SECONDS", value_parser = seconds, allow_hyphen_values = true, conflicts_with = "resume")]
+    total_budget: Option<Duration>,
+    /// Accept that the change removes, renames or alters this property or assertion of the base; may be
+    /// repeated
+    #[arg(long, value_name = "CHECK", requires = "base")]
+    removed: Vec<String>,
+}
+
+impl Options {
+    /// The terms of a hunt with no base.
+    pub fn terms(&self) -> GateTerms {
+        GateTerms { total_budget: self.total_budget, ..GateTerms::default() }
+    }
+}
+
+/// Makes a goal that of a gate. Returns the CPU time that this took.
+pub fn prepare(
     state: &State,
+    goal: &mut Goal,
     [base, head]: [&Build; 2],
-    (wanted, jobs, loan): (&Goal, Jobs, Option<Arc<Loan>>),
-    mut hunt: impl FnMut(&Goal) -> Result<CampaignId>,
-    copy_again: impl Fn(CampaignId) -> Result<Option<CampaignId>>,
-) -> Result<CampaignId> {
-    let mut goal = Goal {
-        base: Some(base.id().clone()),
-        first: true,
-        // Only a shrunk plan tells one bug from another, and it may be the base's bug.
-        limits_shrinking: false,
-        ..wanted.clone()
-    };
-    let mut judge = Judge::new(state, [base, head], wanted, jobs, loan);
-    let (mut rounds, mut has_failed) = (Vec::new(), false);
-    let mut left = [wanted.budget, wanted.time_limit];
-    let last = loop {
-        let round = hunt(&goal)?;
-        let report = Report::read(state, round)?;
-        if report.status != CampaignStatus::Finished {
-            return Ok(round);
-        }
-        let is_spent = deduct(&mut left, &report.totals);
-        let inherited = judge.attribute_findings(&report, is_spent)?;
-        let findings = Vec::from_iter(state.findings(round)?.into_iter().map(|it| it.finding));
-        has_failed |= has_a_bug_that_counts(state, round)?;
-        let has_stopped =
-            goal.first && findings.iter().any(|it| goal.looks_for(&it.recorded_type()));
-        if !has_stopped || (has_failed && wanted.first) {
-            break round;
-        }
-        rounds.push(round);
-        goal.ignore_too(inherited);
-        goal.first = !has_failed && !is_spent && rounds.len() < ROUNDS_MAX;
-        goal.recheck &= !has_rechecked_all(state, &report)?;
-        goal.shrink &= !is_spent;
-        if !goal.named_seeds {
-            goal.seeds = SeedRange::new(goal.seeds.numbers().start + SEEDS_PER_ROUND, u64::MAX)?;
-        }
-    };
-    let all = [&rounds[..], &[last]].concat();
-    let mut has_news = !(has_failed && wanted.first);
-    while std::mem::take(&mut has_news) {
-        judge.look_for_new_bugs(&all)?;
-        judge.attribute_unsupported_runs(&all)?;
-        for &round in &all {
-            has_failed |= has_a_bug_that_counts(state, round)?;
-        }
-        for &round in all.iter().filter(|_| !has_failed) {
-            let Some(copy) = copy_again(round)? else { continue };
-            let report = Report::read(state, copy)?;
-            if report.status != CampaignStatus::Finished {
-                return Ok(copy);
-            }
-            judge.attribute_findings(&report, true)?;
-            has_news = true;
+    (options, jobs): (&Options, Jobs),
+) -> Result<Duration> {
+    let budget = options.total_budget.map(|total| total / PREPARING_PER_BUDGET);
+    let allowance = Allowance::new(budget, interrupted()?);
+    let triage = Triage::begin("Running", "the base".into(), jobs, allowance);
+    let oracles = [triage.oracle(base)?, triage.oracle(head)?];
+    let change = Change { base: &oracles[0], head: &oracles[1] };
+    let [of_base, of_head] = [(&oracles[0], base), (&oracles[1], head)]
+        .map(|(oracle, build)| Catalog { package: build.package(), ..oracle.catalog().clone() });
+    if !of_head.is_of_same_system(&of_base) {
+        bail!("--base: build {} is of another system than `{}`", base.id().short(), of_head.system);
+    }
+    if base.id() == head.id() {
+        note("note: the base is the very build that is hunted, so every bug is inherited");
+    }
+    let lost_checks = lost_checks(&of_base, &of_head);
+    for name in &options.removed {
+        if !lost_checks.contains(name) {
+            note(format_args!("note: --removed: the change has not removed or altered `{name}`"));
         }
     }
-    state.conclude(last, &rounds)?;
-    Ok(last)
-}
 
-fn has_a_bug_that_counts(state: &State, round: CampaignId) -> Result<bool> {
-    Ok(state
-        .findings(round)?
-        .iter()
-        .any(|it| it.finding.counts() && it.finding.failure.kind.is_bug()))
-}
-
-/// A round that stops at its first finding may not get to every earlier finding.
-fn has_rechecked_all(state: &State, Report { campaign, rechecks, .. }: &Report) -> Result<bool> {
-    let tasks = state.recheck_tasks(&campaign.build_id, &campaign.catalog, Some(campaign.id))?;
-    let is_done = |id| rechecks.iter().any(|it| it.id == id);
-    Ok(tasks.into_iter().all(|task| is_done(task.finding.id))
-        && rechecks.iter().all(|it| it.error.is_none()))
-}
-
-/// Takes what a round has spent on searching off the CPU time and the real time that are `left`, and
-/// says whether one is used up.
-fn deduct(left: &mut [Option<Duration>; 2], totals: &Totals) -> bool {
-    let cpu = totals.cpu.saturating_sub(totals.shrink_cpu + totals.recheck_cpu);
-    let share = cpu.div_duration_f64(totals.cpu.max(Duration::from_micros(1)));
-    for (left, used) in left.iter_mut().zip([cpu, totals.elapsed.mul_f64(share)]) {
-        *left = left.map(|it| it.saturating_sub(used));
+    let mut runner = Runner::new(head);
+    let seeds = goal.seeds.numbers().start..u64::MAX;
+    let plans = seeds.map_while(|seed| goal.plan(&mut runner, Seed(seed)).ok());
+    let mut symptoms = match change.common_violations(plans) {
+        Err(TriageError::Stopped) => BTreeSet::new(),
+        found => found.context("--base: cannot run the base")?,
+    };
+    // A standing hunt or an earlier gate may have met rarer ones.
+    for stored in state.latest_findings()? {
+        let is_of_base = stored.build_id == *base.id() || stored.finding.is_inherited();
+        if is_of_base && state.campaign(stored.campaign)?.catalog.is_of_same_system(&of_head) {
+            symptoms.insert(stored.finding.failure_type);
+        }
     }
-    left.contains(&Some(Duration::ZERO))
+    let has_property = |catalog: &Catalog, name: &String| catalog.properties.iter().any(|(own, _)| own == name);
+    let can_occur = |symptom: &&FailureType| {
+        symptom.kind == FailureKind::Violation
+            && (has_property(&of_head, &symptom.property) || !has_property(&of_base, &symptom.property))
+    };
+    let terms = GateTerms {
+        symptoms: symptoms.iter().filter(can_occur).cloned().collect(),
+        lost_checks: lost_checks.into_iter().filter(|name| !options.removed.contains(name)).collect(),
+        stops_at_first: goal.first,
+        ..options.terms()
+    };
+    goal.compare_with(base.id().clone(), terms);
+    Ok(triage.used().1)
+}
+
+/// The properties and assertions that the change has removed, or of which it has removed or altered a term.
+fn lost_checks(base: &Catalog, head: &Catalog) -> BTreeSet<String> {
+    let checks = |catalog: &Catalog| -> BTreeSet<String> {
+        let properties = catalog.properties.iter().map(|(name, _)| name);
+        properties.chain(&catalog.assertions).cloned().collect()
+    };
+    let of_base = checks(base);
+    let name_of = |check: &String| {
+        let is_its_name = |name: &&String| check.starts_with(&format!("{name}: "));
+        of_base.iter().find(is_its_name).unwrap_or(check).clone()
+    };
+    of_base.difference(&checks(head)).map(name_of).collect()
+}
+
+/// Counts CPU time that a campaign's comparison has used.
+pub fn charge(state: &State, campaign: CampaignId, cpu: Duration) -> Result<()> {
+    let mut cost = Batch::default();
+    cost.tally.totals.cpu = cpu;
+    cost.tally.totals.recheck_cpu = cpu;
+    Ok(state.record(campaign, &cost)?)
+}
+
+/// Makes the comparisons that a finished campaign is due, and records what comes of them. `builds` gives a
+/// build unless it is missing, and `borrow` a farm's cores for two builds.
+pub fn conclude(
+    state: &State,
+    campaign: CampaignId,
+    jobs: Jobs,
+    builds: impl Fn(&BuildId) -> Option<Build>,
+    borrow: impl Fn([&Build; 2]) -> Option<Arc<Loan>>,
+) -> Result<()> {
+    let report = Report::read(state, campaign)?;
+    let goal = &report.campaign.goal;
+    if report.status != CampaignStatus::Finished || report.is_compared() {
+        return Ok(());
+    }
+    let due = match &goal.base {
+        Some(base) => BTreeMap::from([(base.clone(), None)]),
+        None => earlier_builds(state, &report)?,
+    };
+    let mut budget = match goal.gate.total_budget {
+        Some(total) => total.saturating_sub(report.totals.cpu),
+        None => (report.totals.cpu * COMPARING_PER_SEARCH).max(COMPARING_MIN),
+    };
+    let mut is_whole = true;
+    for (base, symptoms) in &due {
+        let Some((base, head)) = builds(base).zip(builds(&report.campaign.build_id)) else {
+            is_whole = false;
+            continue;
+        };
+        let what = format!("the failures with build {}", base.id().short());
+        let allowance = Allowance::new(Some(budget), interrupted()?);
+        let triage = Triage::begin("Comparing", what.clone(), jobs, allowance);
+        let triage = triage.borrowing(borrow([&head, &base]));
+        let oracles = [triage.oracle(&base)?, triage.oracle(&head)?];
+        let change = Change { base: &oracles[0], head: &oracles[1] };
+        let judged = Judge::new(state, &report, change, [&base, &head])?.judge(symptoms.as_ref());
+        charge(state, campaign, triage.used().1)?;
+        budget = budget.saturating_sub(triage.used().1);
+        judged.with_context(|| format!("cannot compare {what}; `hunt --resume` tries again"))?;
+    }
+    if is_whole && (goal.is_due_a_comparison() || !due.is_empty()) {
+        state.conclude(campaign)?;
+    }
+    Ok(())
+}
+
+/// For a hunt with no base, the builds that can tell a later bug from an ignored one, each with the symptoms
+/// that it is to judge. There are none if the hunt fails whatever they show.
+fn earlier_builds(
+    state: &State,
+    report: &Report,
+) -> Result<BTreeMap<BuildId, Option<BTreeSet<FailureType>>>> {
+    let findings = Vec::from_iter(report.findings.iter().map(|stored| &stored.finding));
+    let is_look_alike = |finding: &Finding| finding.seeds == 0 && !finding.told_apart_from().is_empty();
+    let mut counting = findings.iter().filter(|finding| finding.counts());
+    if !counting.clone().all(|finding| is_look_alike(finding)) {
+        return Ok(BTreeMap::new());
+    }
+    let mut bases = BTreeMap::new();
+    for ignored in &report.campaign.goal.ignore {
+        if let Some(first) = &ignored.first_build
+            && judge::has_failures(report, &ignored.failure_type)
+        {
+            bases.insert(ignored.failure_type.clone(), first.clone());
+        }
+    }
+    // Its plan may now fail only for the old bug, so the base that told the two apart is asked again.
+    counting.try_for_each(|finding| -> Result<()> {
+        let history = state.history(&finding.id)?;
+        let base = history.into_iter().find_map(|stored| stored.finding.attribution?.base);
+        bases.extend(base.map(|base| (finding.failure_type.clone(), base)));
+        Ok(())
+    })?;
+    let mut builds = BTreeMap::<_, Option<BTreeSet<_>>>::new();
+    for (failure_type, base) in bases {
+        builds.entry(base).or_default().get_or_insert_default().insert(failure_type);
+    }
+    Ok(builds)
 }

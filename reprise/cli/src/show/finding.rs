@@ -4,7 +4,9 @@ use super::words::{counted, paragraph, percent, quoted};
 use crate::Context;
 use console::style;
 use reprise_campaign::{Finding, Label, Recheck, Report, State, StoredFinding};
-use reprise_driver::triage::FailureType;
+use reprise_driver::runner::BuildId;
+use reprise_driver::triage::{Attribution, FailureType, Receipt};
+use std::path::PathBuf;
 use reprise_plan::{Failure, FailureKind};
 use serde_json::{Value, json};
 
@@ -42,7 +44,7 @@ pub fn finding_text(
     let (id, seed) = (&finding.id, finding.example_seed);
     let ignored = if finding.ignored && !finding.counts() { ", ignored" } else { "" };
     let (labelled, what) = (label(finding.label), headline(&finding.failure));
-    let labelled = match finding.attribution {
+    let labelled = match &finding.attribution {
         Some(it) if finding.counts() => style(it.origin).red().bold().to_string(),
         Some(it) => style(it.origin).yellow().to_string(),
         None => labelled,
@@ -50,7 +52,16 @@ pub fn finding_text(
     let mut text = format!("{}  {labelled}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
     text.extend(finding.set_apart.as_deref().map(paragraph));
-    text.extend(finding.attribution.map(|it| paragraph(&it.to_string())));
+    text.extend(finding.attribution.as_ref().map(|it| paragraph(&it.to_string())));
+    for (Receipt { bug, failures, .. }, plan, base) in receipts(state, stored) {
+        let failures = counted(*failures as u64, "failure");
+        text += &paragraph(&match bug {
+            Some(bug) => format!("receipt for {failures}, like this one of the base in {bug}:"),
+            None => format!("receipt for {failures} that the base has at the same event, such as:"),
+        });
+        let replay = cx.command(format_args!("replay {} --build {}", quoted(&plan), base.short()));
+        text += &format!("    {}\n", style(replay).cyan());
+    }
 
     // Short runs are chosen for being likely to fail, so only reference seeds have a rate.
     let share =
@@ -86,6 +97,15 @@ pub fn finding_text(
         text += &format!("  {list}  # the failures that were left out\n");
     }
     Ok(text)
+}
+
+/// The runs of the base that answer for a finding's failures, each with the file of its plan, and that build.
+fn receipts<'a>(state: &State, stored: &'a StoredFinding) -> Vec<(&'a Receipt, PathBuf, &'a BuildId)> {
+    let Some(Attribution { receipts, base: Some(base), .. }) = &stored.finding.attribution else {
+        return Vec::new();
+    };
+    let file = |place| state.receipt_file(stored.campaign, &stored.finding.id, place);
+    receipts.iter().enumerate().map(|(place, receipt)| (receipt, file(place), base)).collect()
 }
 
 /// What came of running earlier findings on a campaign's build.
@@ -168,6 +188,14 @@ pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Valu
     let (finding, failure) = (&stored.finding, &stored.finding.failure);
     let (FailureType { kind, property, symptom }, plan) =
         (&finding.failure_type, stored.plan_file.display());
+    let receipts = receipts(state, stored).into_iter().map(|(receipt, plan, base)| {
+        json!({
+            "failures": receipt.failures,
+            "filter": receipt.bug.as_ref().map(ToString::to_string),
+            "plan": plan.display().to_string(),
+            "build_id": base,
+        })
+    });
     json!({
         "id": finding.id,
         "aliases": finding.aliases,
@@ -175,8 +203,9 @@ pub fn finding_json(state: &State, stored: &StoredFinding, label: Label) -> Valu
         "ignored": finding.ignored,
         "excuse": finding.excuse().map(|it| it.name()),
         "set_apart": finding.set_apart,
-        "origin": finding.attribution.map(|it| it.origin),
-        "comparison": finding.attribution,
+        "origin": finding.attribution.as_ref().map(|it| it.origin),
+        "comparison": finding.attribution.clone().map(|it| Attribution { receipts: Vec::new(), ..it }),
+        "receipts": Vec::from_iter(receipts),
         "kind": kind,
         "property": property,
         "symptom": symptom,

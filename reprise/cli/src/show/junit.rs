@@ -25,9 +25,6 @@ pub fn junit(cx: &Context, name: &str, report: &Report) -> String {
         cases.push((stored.finding.id.to_string(), inside));
         failures.push(&stored.finding.failure);
     }
-    if let Some(warning) = super::summary::undecided(&report.totals) {
-        cases.push(("no other bug is ignored".into(), format!("<skipped message=\"{warning}\"/>")));
-    }
     for recheck in report.rechecks.iter().filter(|it| it.label() == Label::OutsideProfile) {
         let inside = "<skipped message=\"it fails only outside this hunt's profile\"/>";
         cases.push((recheck.id.to_string(), inside.into()));

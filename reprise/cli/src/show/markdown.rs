@@ -1,7 +1,7 @@
 //! A campaign's report in Markdown, for a pull request.
 
 use super::lines::statements;
-use super::summary::{stale_declarations, undecided};
+use super::summary::stale_declarations;
 use super::{counted, headline};
 use crate::lines::Lines;
 use reprise_campaign::{Finding, Report, Verdict};
@@ -29,7 +29,7 @@ pub fn markdown(report: &Report, lines: Option<&Lines>) -> String {
     let is_own_base = campaign.goal.base.as_ref() == Some(&campaign.build_id);
     let same = is_own_base.then(|| "the base is the very same build, so it has every bug".into());
     let warnings = shortfall.into_iter().chain(same).chain(stale_declarations(&campaign.goal));
-    for warning in warnings.chain(undecided(totals)) {
+    for warning in warnings {
         text += &format!("\n**Warning:** {}\n", literal(&warning));
     }
     let (counting, others): (Vec<_>, _) =
@@ -59,7 +59,7 @@ fn table(title: &str, findings: &[&Finding]) -> String {
         "\n### {title}\n\n| Finding | Origin | What fails | Faults | Failures |\n|---|---|---|---|--:|\n"
     );
     for Finding { id, attribution, failure, plan, seeds, .. } in findings {
-        let origin = attribution.map_or(String::new(), |it| format!("**{}**: {it}", it.origin));
+        let origin = attribution.as_ref().map_or(String::new(), |it| format!("**{}**: {it}", it.origin));
         let kinds = Vec::from_iter(plan.faults.iter().map(|it| it.action.kind().name()));
         let [what, summary, faults] =
             [&headline(failure), &failure.summary, &kinds.join(", ")].map(|it| literal(it));

@@ -16,6 +16,7 @@ use reprise_campaign::{
     Report, State, Totals, Verdict,
 };
 use reprise_driver::explain::printable;
+use reprise_driver::triage::FindingId;
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::path::PathBuf;
@@ -111,7 +112,7 @@ pub fn summary(
     });
     let (inherited, others): (Vec<_>, _) = shown.partition(|it| it.finding.is_inherited());
     for (title, list) in [("Inherited from the base", inherited), ("Not inherited", others)] {
-        if report.earlier_rounds.is_some() && !list.is_empty() {
+        if report.campaign.goal.base.is_some() && report.is_compared() && !list.is_empty() {
             text += &format!("\n{}\n", style(title).bold().underlined());
         }
         for stored in list {
@@ -175,21 +176,19 @@ fn overview(state: &State, Report { campaign, totals, coverage, findings, .. }: 
     for declared in campaign.goal.declared.iter().filter(|it| it.not_reproduced.is_none()) {
         names.insert(&declared.name);
         if findings.iter().any(|it| it.finding.id == declared.id) {
-            met.insert(format!(
-                "{} is declared as {}: {}",
-                declared.id, declared.name, declared.reason
-            ));
+            let Declaration { id, name, reason, .. } = declared;
+            met.insert((format!("{id} is declared as {name}: {reason}"), filter_of(&campaign.goal, id)));
         }
     }
     if !names.is_empty() {
         text += &line("known bugs", &format!("{} declared, and listed apart", names.len()));
-        met.iter().for_each(|it| text += &line("", &printable(it)));
+        for (what, filter) in met {
+            text += &line("", &printable(&what));
+            text.extend(filter.map(|filter| line("", &printable(&format!("known by {filter}")))));
+        }
     }
     for warning in stale_declarations(&campaign.goal) {
         text += &line("warning", &style(printable(&warning)).yellow().to_string());
-    }
-    if let Some(warning) = undecided(totals) {
-        text += &line("warning", &style(warning).yellow().to_string());
     }
     for (symptom, &seeds) in &totals.also_ignored {
         let seeds = counted(seeds, "seed");
@@ -218,6 +217,11 @@ fn overview(state: &State, Report { campaign, totals, coverage, findings, .. }: 
     text
 }
 
+/// What a failure must have to get this ignored finding's receipt.
+fn filter_of(goal: &Goal, id: &FindingId) -> Option<String> {
+    goal.ignore.iter().find(|ignored| ignored.id == *id).map(|ignored| ignored.bug.to_string())
+}
+
 /// What to say of each declared bug that the build does not seem to have.
 pub(super) fn stale_declarations(goal: &Goal) -> impl Iterator<Item = String> {
     goal.declared.iter().filter_map(|Declaration { name, not_reproduced, .. }| {
@@ -226,16 +230,6 @@ pub(super) fn stale_declarations(goal: &Goal) -> impl Iterator<Item = String> {
              delete the declaration, or give it a new plan or probe",
             not_reproduced.as_ref()?
         ))
-    })
-}
-
-/// What to say if some failures were ignored on no more than their looks.
-pub(super) fn undecided(totals: &Totals) -> Option<String> {
-    let failures = counted(totals.ignored_undecided, "ignored failure");
-    (totals.ignored_undecided > 0).then(|| {
-        format!(
-            "{failures} may be of another bug, since no experiment could tell; fix the ignored one to be sure"
-        )
     })
 }
 
@@ -359,6 +353,7 @@ fn to_json(state: &State, report: &Report, verdict: &Verdict) -> Value {
     let findings = findings.iter().map(|seen| {
         let mut json = finding_json(state, seen, seen.finding.label);
         json["declared_as"] = json!(campaign.goal.declaration(&seen.finding.id).map(|it| &it.name));
+        json["known_by"] = json!(filter_of(&campaign.goal, &seen.finding.id));
         json
     });
     let rechecks = rechecks.iter().map(|recheck| recheck_json(report, recheck));

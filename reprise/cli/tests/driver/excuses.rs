@@ -2,7 +2,7 @@
 
 use crate::workdir::{Workdir, list, text};
 use reprise_driver::runner::{BuildCache, Input, Runner};
-use reprise_driver::triage::{FailureType, KnownBug, Likeness};
+use reprise_driver::triage::KnownBug;
 use reprise_plan::{Plan, Seed};
 
 const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is old.";
@@ -231,12 +231,10 @@ fn a_declared_crash_excuses_only_the_crashes_that_reach_its_probe() {
     let place = catalog.probes.iter().position(|it| it.name == probes[0]).unwrap();
     let reached = Vec::from_iter((0..20).map(|seed| {
         let plan = sound.expand(Seed(seed), None).unwrap();
-        let mut run = |plan: &Plan| crashing.run(&Input::Plan(plan));
-        let failure_type = FailureType::of(&run(&plan).unwrap().failure.unwrap());
+        let run = crashing.run(&Input::Plan(&plan)).unwrap();
         let bug = KnownBug::declared(&Plan { faults: Vec::new(), ..plan.clone() }, None, &probes);
-        let likeness = KnownBug::examine(&[&bug], (&plan, &failure_type), &catalog, run).unwrap();
         let hits = sound.run(&Input::Plan(&plan)).unwrap().outcome.unwrap().probe_hits[place];
-        assert_eq!(matches!(likeness, Likeness::Same(_)), hits > 0, "seed {seed}");
+        assert_eq!(bug.receipt(&catalog, &plan, &run).is_ok(), hits > 0, "seed {seed}");
         hits > 0
     }));
     assert!(reached.contains(&true) && reached.contains(&false));

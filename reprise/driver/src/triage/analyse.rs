@@ -4,7 +4,7 @@ use crate::runner::Run;
 use crate::triage::parallel::{RunMode, run_until};
 use crate::triage::shrink::is_runaway;
 use crate::triage::vary::vary;
-use crate::triage::{FailureType, Oracle, TriageError, Variations, shrink};
+use crate::triage::{FailureType, Oracle, TriageError, Variations, Witness, shrink};
 use reprise_plan::{Failure, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -57,25 +57,26 @@ pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, Triage
 
 /// Brings back the failure of a plan that was shrunk on an earlier build. Edits since may have shifted
 /// the schedule, so that only some variations of the plan still fail.
-pub(super) fn reproduce(
+pub fn reproduce(
     oracle: &dyn Oracle,
     plan: &Plan,
     is_sought: impl Fn(&Run) -> bool + Sync,
-) -> Result<Option<Failure>, TriageError> {
-    let sought = |run: &Run| run.failure.clone().filter(|_| is_sought(run));
-    let mut found = sought(&oracle.run(plan)?);
+) -> Result<Option<Witness>, TriageError> {
+    let is_sought = |run: &Run| run.failure.is_some() && is_sought(run);
+    let mut plans = vec![Plan { recorded: None, ..plan.clone() }];
     let mut events = 0;
-    for round in 0..ROUNDS_MAX {
+    for round in 0..=ROUNDS_MAX {
+        let runs = run_until(oracle, &plans, RunMode::Once, |_, run| is_sought(run))?.runs;
+        events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
+        let mut witnesses = plans.into_iter().zip(runs).filter_map(|(plan, run)| Some(Witness { plan, run: run? }));
+        let found = witnesses.find(|witness| is_sought(&witness.run));
         if found.is_some() || events >= EVENTS_MAX {
-            break;
+            return Ok(found);
         }
         let numbers = round * ROUND..(round + 1) * ROUND;
-        let plans = Vec::from_iter(numbers.map(|number| vary(plan, oracle.catalog(), number)));
-        let runs = run_until(oracle, &plans, RunMode::Once, |_, run| sought(run).is_some())?.runs;
-        events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
-        found = runs.iter().flatten().find_map(sought);
+        plans = Vec::from_iter(numbers.map(|number| vary(plan, oracle.catalog(), number)));
     }
-    Ok(found)
+    Ok(None)
 }
 
 /// The plan, changed to report its failure if that is one which it ignores.

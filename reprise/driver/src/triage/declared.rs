@@ -3,14 +3,13 @@
 //! A violation's symptom says what went wrong, and not why, so many bugs can share it. Its declaration
 //! must therefore name a probe that marks the cause. See journal/evidence-for-declared-bugs.md.
 
-use crate::runner::{Run, RunError};
+use crate::runner::Run;
 use crate::triage::analyse::reproduce;
 use crate::triage::failed_run::probes;
 use crate::triage::parallel::run_all;
-use crate::triage::timeline;
-use crate::triage::vary::{reroll, vary};
-use crate::triage::{FailureType, KnownBug, Oracle, ShrunkFailure, TriageError};
-use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan, Span};
+use crate::triage::vary::{at_other_times, vary};
+use crate::triage::{Change, FailureType, KnownBug, Oracle, TriageError};
+use reprise_plan::{Catalog, DeclaredBug, FailureKind, IgnoredSymptom, Plan};
 
 /// So many variations of a plan show which probes its failures have in common.
 const VARIATIONS: u64 = 32;
@@ -47,19 +46,13 @@ impl Standing {
 
         let plan = plan_to_run(catalog, declared, plan);
         let is_its = |run: &Run| shows(catalog, declared, run);
-        let failure = match reproduce(oracle, &plan, is_its) {
-            Ok(Some(failure)) => failure,
-            Ok(None) => {
-                let reaching = if own.is_empty() { "" } else { " and reaches its probes" };
-                return Ok(Standing::NotShown(format!(
-                    "neither its plan nor a variation shows {property} ({symptom}){reaching}"
-                )));
-            }
-            Err(TriageError::Run(RunError::Invalid(error))) => {
-                return Ok(Standing::NotShown(format!("this build refuses its plan ({error})")));
-            }
-            Err(error) => return Err(error),
+        let Some(witness) = reproduce(oracle, &plan, is_its)? else {
+            let reaching = if own.is_empty() { "" } else { " and reaches its probes" };
+            return Ok(Standing::NotShown(format!(
+                "neither its plan nor a variation shows {property} ({symptom}){reaching}"
+            )));
         };
+        let failure = witness.failure().clone();
 
         if own.is_empty() && failure.kind == FailureKind::Violation && !executables {
             return Ok(Standing::Refused(
@@ -91,24 +84,17 @@ impl Standing {
         });
         Ok(Standing::Shown(known.collect()))
     }
+}
 
-    /// A declaration's own `plan`, with the failure that it or a variation has on the oracle's build.
-    pub fn example(
-        oracle: &dyn Oracle,
+impl Change<'_> {
+    /// A declaration's own `plan` or a variation of it, if that shows the declared bug on the base.
+    pub fn show_declared_on_base(
+        &self,
         declared: &DeclaredBug,
         plan: Plan,
-    ) -> Result<Option<ShrunkFailure>, TriageError> {
-        let catalog = oracle.catalog();
-        let plan = plan_to_run(catalog, declared, plan);
-        let failure = reproduce(oracle, &plan, |run| shows(catalog, declared, run))?;
-        let (faults_before, variations) = (plan.faults.len(), Default::default());
-        Ok(failure.map(|failure| ShrunkFailure {
-            plan,
-            failure,
-            variations,
-            faults_before,
-            minimal: false,
-        }))
+    ) -> Result<Option<Plan>, TriageError> {
+        let plan = plan_to_run(self.head.catalog(), declared, plan);
+        self.show_on_base(&plan, |catalog, run| shows(catalog, declared, run))
     }
 }
 
@@ -133,19 +119,6 @@ fn signs(
     let runs = run_all(oracle, &Vec::from_iter(near.chain(at_other_times(plan))))?.runs;
     let common = runs.iter().flatten().filter_map(of).chain(first).reduce(|a, b| &a & &b);
     Ok(common.into_iter().flatten().collect())
-}
-
-/// The plan with its faults much later, earlier and further apart. A shrunk plan's come so early that
-/// all its variations may share a probe which only tells of the system's age.
-fn at_other_times(plan: &Plan) -> impl Iterator<Item = Plan> {
-    const DELAYS_AND_SCALES: [(u64, u64); 8] =
-        [(8, 1000), (16, 1000), (32, 1000), (64, 1000), (0, 30), (0, 250), (0, 4000), (16, 4000)];
-    (0..).zip(DELAYS_AND_SCALES).map(|(number, (seconds, thousandths))| {
-        let mut moved = reroll(plan, number);
-        timeline::scale(&mut moved, thousandths);
-        timeline::insert(&mut moved, Span::ZERO, Span::secs(seconds));
-        moved
-    })
 }
 
 /// The plan, made to go past the other declared bugs.

@@ -1,7 +1,7 @@
 //! Turns many failing seeds into a few findings, and decides whether a fix holds.
 //!
 //! - [`Difference::between`] says whether two failures are the same bug.
-//! - [`KnownBug::examine`] makes runs to tell that, for any failure with a known symptom.
+//! - [`KnownBug::examine`] looks for the receipt that excuses a failure with a known symptom.
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
@@ -27,6 +27,7 @@ mod finding_id;
 mod harden;
 mod known_bug;
 mod oracle;
+mod origin;
 mod parallel;
 mod sample;
 mod shrink;
@@ -38,7 +39,7 @@ mod verify;
 mod wording;
 
 pub use allowance::Allowance;
-pub use analyse::{ShrunkFailure, analyse};
+pub use analyse::{ShrunkFailure, analyse, reproduce};
 pub use compare::{Comparison, Counts, Pair, compare};
 pub use declared::Standing;
 pub use difference::Difference;
@@ -46,8 +47,9 @@ pub use failed_run::{FailureType, probes};
 pub use failure_probability::failure_probability;
 pub use finding_id::{FindingId, ParseFindingIdError};
 pub use harden::{Hardened, harden, run_lucks, try_lucks, with_luck};
-pub use known_bug::{KnownBug, Likeness, Witness};
+pub use known_bug::{KnownBug, Likeness, Refusal, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
+pub use origin::{Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms};
 pub use parallel::{Batch, RunMode};
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
@@ -55,6 +57,5 @@ pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
 pub use vary::vary;
 pub use verify::deleted_check::deleted_check;
-pub use verify::origin::{Attribution, BugOrigin, Change, Doubt};
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

@@ -56,6 +56,26 @@ pub(crate) fn run_until(
     oracle.run_batch(plans, mode, &wanted)
 }
 
+/// Does some work for each item, on up to `jobs` threads. The results are in the items' order.
+pub(super) fn each_on_threads<Item: Sync, Done: Send>(
+    jobs: usize,
+    items: &[Item],
+    work: impl Fn(&Item) -> Result<Done, TriageError> + Sync,
+) -> Result<Vec<Done>, TriageError> {
+    let next = AtomicUsize::new(0);
+    let take_turns = || {
+        let places = std::iter::repeat_with(|| next.fetch_add(1, Ordering::SeqCst));
+        Vec::from_iter(places.map_while(|place| Some((place, work(items.get(place)?)))))
+    };
+    let mut done: Vec<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..jobs.min(items.len())).map(|_| scope.spawn(take_turns)));
+        let joined = threads.into_iter().map(|thread| thread.join());
+        joined.flat_map(|done| done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+    });
+    done.sort_by_key(|&(place, _)| place);
+    done.into_iter().map(|(_, result)| result).collect()
+}
+
 /// Runs a batch with a thread for each job. Spare jobs run ahead, and what they find beyond the
 /// `wanted` run is thrown away.
 pub(super) fn on_threads(

@@ -6,7 +6,6 @@
 
 use crate::runner::Run;
 use crate::triage::failed_run::{are_probes_known, probes};
-use crate::triage::known_bug::has_symptom;
 use crate::triage::parallel::run_all;
 use crate::triage::vary::vary;
 use crate::triage::{FailureType, Oracle, TriageError};
@@ -26,10 +25,6 @@ const PARENTS_MAX: usize = 3;
 const FAILURES_ENOUGH: usize = 24;
 /// With fewer than this, a build that has the bug would too often pass them all.
 const FAILURES_MIN: usize = 5;
-/// It takes more failures to tell two rates apart than to tell one from none.
-const TWIN_FAILURES_ENOUGH: usize = 4 * FAILURES_ENOUGH;
-/// Two counts of failures differ if they are so many standard deviations apart.
-const DEVIATIONS_MIN: usize = 4;
 
 /// A repeatable list of variations of one plan, and how many of them failed on its own build.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,9 +36,6 @@ pub struct Variations {
     pub tried: usize,
     /// How many failed with the plan's symptom.
     pub failed: usize,
-    /// How many did so on a base that has only the bug's older twin, if they were run on one.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub failed_on_base: Option<usize>,
     /// The probes that all of those hit, and that the plan does not hit without its faults.
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     probes: BTreeSet<String>,
@@ -100,32 +92,6 @@ impl Variations {
         self.failed >= FAILURES_MIN
     }
 
-    /// A longer list, counted both on the build that has the bug and on a base with its older twin.
-    pub(crate) fn counted_on(
-        self,
-        [base, head]: [&dyn Oracle; 2],
-        failure_type: &FailureType,
-    ) -> Result<Variations, TriageError> {
-        let list = Variations { tried: RUNS_MAX, ..self };
-        let plans = Vec::from_iter(list.plans(head.catalog()));
-        let own = failing(head, plans.iter().cloned(), failure_type, TWIN_FAILURES_ENOUGH)?;
-        let runs = run_all(base, &plans[..own.tried])?.runs;
-        let failed_on_base =
-            Some(runs.iter().flatten().filter(|it| has_symptom(it, failure_type)).count());
-        Ok(Variations { tried: own.tried, failed: own.plans.len(), failed_on_base, ..list })
-    }
-
-    /// Whether the bug's older twin fails some of the list too, but so many fewer that a count tells
-    /// whether a build has both.
-    pub fn outnumber_the_base(&self) -> bool {
-        let Some(on_base @ 1..) = self.failed_on_base else { return false };
-        let [tried, failed, on_base] =
-            [self.tried, self.failed, on_base].map(|it| it.min(RUNS_MAX));
-        let spread = |failed: usize| failed * tried.saturating_sub(failed);
-        tried * failed.saturating_sub(on_base).pow(2)
-            > DEVIATIONS_MIN.pow(2) * (spread(failed) + spread(on_base))
-    }
-
     /// A variation that failed, and whose own variations often do.
     pub(crate) fn sturdy_plan(&self) -> Option<&Plan> {
         self.parents.first()
@@ -145,12 +111,7 @@ impl Variations {
     /// How many of the list must fail on another build to show that the bug is still there. Some
     /// may fail for another bug with the same symptom, so it is as many as chance allows.
     pub fn failures_needed(&self) -> usize {
-        let on_base = self.failed_on_base.unwrap_or(0).min(RUNS_MAX);
-        let halfway = self.failed.midpoint(on_base);
-        match self.outnumber_the_base() {
-            true => halfway,
-            false => halfway.max(on_base + DEVIATIONS_MIN * on_base.isqrt()),
-        }
+        self.failed / 2
     }
 
     /// Whether a run, on a build with this catalog, missed a probe that the bug always reached. An

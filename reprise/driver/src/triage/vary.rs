@@ -4,6 +4,7 @@
 //! load, so almost any edit to the system makes it pass. A variation widens the windows and
 //! restores some load.
 
+use crate::runner::Run;
 use crate::triage::timeline;
 use reprise_plan::{Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, Target, salted};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -93,6 +94,52 @@ pub fn vary(plan: &Plan, catalog: &Catalog, number: u64) -> Plan {
     if rng.one_in(2) {
         varied.calm_at += rng.span(Span::secs(16));
     }
+    varied
+}
+
+/// The plan with its faults much later, earlier and further apart. A shrunk plan's come so early that
+/// all its variations may share a probe which only tells of the system's age.
+pub(crate) fn at_other_times(plan: &Plan) -> impl Iterator<Item = Plan> {
+    const DELAYS_AND_SCALES: [(u64, u64); 8] =
+        [(8, 1000), (16, 1000), (32, 1000), (64, 1000), (0, 30), (0, 250), (0, 4000), (16, 4000)];
+    (0..).zip(DELAYS_AND_SCALES).map(|(number, (seconds, thousandths))| {
+        let mut moved = reroll(plan, number);
+        timeline::scale(&mut moved, thousandths);
+        timeline::insert(&mut moved, Span::ZERO, Span::secs(seconds));
+        moved
+    })
+}
+
+/// The plan with each fault aimed at the role that its node had in a run, since other luck may give that
+/// role to another node.
+pub(crate) fn aimed_by_role(plan: &Plan, run: &Run) -> Plan {
+    let mut plan = plan.clone();
+    let effects = run.outcome.iter().flat_map(|outcome| &outcome.faults);
+    for (fault, effect) in plan.faults.iter_mut().zip(effects) {
+        if let (Target::Nodes(_), Some(role)) = (&fault.target, effect.roles.first()) {
+            fault.target = Target::Role(role.clone());
+        }
+    }
+    plan
+}
+
+/// Moves the faults against the system's timers, and perhaps runs the plan up to a tenth faster or
+/// slower. So no variation relies on one build's exact timing, which any edit may change.
+pub(crate) fn jittered(mut plan: Plan, rng: &mut KeyedRng) -> Plan {
+    if rng.one_in(2) {
+        timeline::scale(&mut plan, 900 + rng.below(201));
+    }
+    let delay = Span::micros(rng.below(Span::secs(1).as_micros()));
+    timeline::insert(&mut plan, Span::ZERO, delay);
+    plan
+}
+
+/// Limits a variation's background load to a few times the original's. More would overload a correct
+/// system, which then misses its deadline for recovery.
+pub(crate) fn with_capped_load(mut varied: Plan, original: &Plan) -> Plan {
+    const RATE_FACTOR_MAX: u32 = 4;
+    let rate = &mut varied.workload.rate;
+    *rate = original.workload.rate.saturating_mul(RATE_FACTOR_MAX).min(*rate);
     varied
 }
 

@@ -1,12 +1,18 @@
 //! A declaration excuses only the failures that show a sign of its own bug's cause.
 
 use crate::toy::{Bug, Toy, fault, plan};
-use reprise_driver::triage::{KnownBug, Likeness, Oracle, Standing};
+use reprise_driver::triage::{FailureType, KnownBug, Likeness, Oracle, Standing, Witness};
 use reprise_plan::{Action, DeclaredBug, Fault, Plan};
 
 fn showing(toy: &Toy, bug: Bug, faults: &[Fault]) -> Plan {
     let mut plans = (0..).map(|luck| Plan { faults: faults.into(), ..plan(luck, []) });
     plans.find(|plan| toy.culprit(plan) == Some(bug)).unwrap()
+}
+
+/// Looks for the receipt of a plan's failure.
+pub fn examine(oracle: &dyn Oracle, bug: &KnownBug, plan: &Plan) -> Likeness {
+    let witness = Witness { plan: plan.clone(), run: oracle.run(plan).unwrap() };
+    KnownBug::examine(&[bug], &witness, oracle.catalog(), |plan| oracle.run(plan)).unwrap()
 }
 
 fn declare(toy: &Toy, plan: &Plan, probes: &[&str]) -> Standing {
@@ -28,9 +34,10 @@ fn a_declared_bug_does_not_excuse_another_with_its_symptom_words_and_faults() {
     let Standing::Shown(known) = declare(&toy, &own, &["old_lease"]) else { panic!() };
     let [(failure_type, bug)] = &known[..] else { panic!() };
     let likenesses = [own, other].map(|plan| {
-        KnownBug::examine(&[bug], (&plan, failure_type), toy.catalog(), |it| toy.run(it)).unwrap()
+        assert!(failure_type.covers(&FailureType::of(&toy.failure(&plan).unwrap())));
+        examine(&toy, bug, &plan)
     });
-    assert!(matches!(likenesses, [Likeness::Same(_), Likeness::Other(..)]));
+    assert!(matches!(likenesses, [Likeness::Excused(_), Likeness::Other(..)]));
 }
 
 #[test]

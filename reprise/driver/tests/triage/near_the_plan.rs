@@ -1,12 +1,12 @@
 //! A plan is found and shrunk on the change, which so fails more often near it whatever the edit did.
 //! That must not bring blame, and what makes up for it must not clear a new bug.
 
-use crate::origin::{edited, failures};
+use crate::origin::{edited, failures, unexcused};
 use crate::toy::{Bug, Toy, fault, fresh, plan, wipe_then_crash};
 use BugOrigin::{Inherited, Introduced, Undecided};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    BugOrigin, Change, FailureType, Oracle, ShrunkFailure, TriageError, Verdict, verify,
+    BugOrigin, Change, Oracle, ShrunkFailure, TriageError, Verdict, verify,
 };
 use reprise_plan::{
     Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Trigger, Violation,
@@ -302,11 +302,9 @@ fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
         let old = failures(&head, Bug::OldLease, |it| plan(it, [])).take(1_000);
         let plans =
             Vec::from_iter(old.chain(failures(&head, Bug::BadSnapshot, wipe_then_crash).take(1)));
-        let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
-        let found =
-            |plans: &[Plan]| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
-        assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
-        assert!(found(&plans[..1_000]).unwrap().is_none());
+        let found = |plans: &[Plan]| unexcused(Change { base: &base, head: &head }, plans);
+        assert_eq!(found(&plans).map(|found| found.place), Some(1_000));
+        assert!(found(&plans[..1_000]).is_none());
     }
 }
 

@@ -3,7 +3,7 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{
-    BugOrigin, Change, Doubt, FailureType, KnownBug, Oracle, ShrunkFailure, TriageError, analyse,
+    BugOrigin, Change, Doubt, FailureType, Oracle, ShrunkFailure, TriageError, Unexcused, analyse,
 };
 use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
@@ -22,6 +22,19 @@ pub fn failures(toy: &Toy, bug: Bug, plan_of: fn(u64) -> Plan) -> impl Iterator<
     (0..).map(plan_of).filter(move |plan| toy.culprit(plan) == Some(bug))
 }
 
+/// The first of these failures that has no receipt. Each receipt must replay on the base.
+pub fn unexcused(change: Change<'_>, plans: &[Plan]) -> Option<Unexcused> {
+    let failure_type = FailureType::of(&change.head.run(&plans[0]).unwrap().failure.unwrap());
+    let judgement = change.judge(&failure_type, Vec::new(), plans.to_vec()).unwrap();
+    for receipt in &judgement.receipts {
+        let failure = change.base.run(&receipt.plan).unwrap().failure.unwrap();
+        assert_eq!(FailureType::of(&failure), failure_type);
+    }
+    let excused: usize = judgement.receipts.iter().map(|receipt| receipt.failures).sum();
+    assert!(judgement.unexcused.is_some() || excused == plans.len());
+    judgement.unexcused
+}
+
 #[test]
 fn an_edit_that_shifts_luck_is_not_blamed_for_an_old_bug_but_one_that_brings_it_is() {
     for edit in 1..=10 {
@@ -30,7 +43,7 @@ fn an_edit_that_shifts_luck_is_not_blamed_for_an_old_bug_but_one_that_brings_it_
         let known = analyse(&head, &plans[0]).unwrap();
         let change = Change { base: &Toy::with(&[Bug::OldLease]), head: &head };
         assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Inherited);
-        assert!(change.find_new_bug(&FailureType::of(&known.failure), &plans).unwrap().is_none());
+        assert!(unexcused(change, &plans).is_none());
 
         let change = Change { base: &Toy::with(&[]), head: &head };
         assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Introduced);
@@ -48,11 +61,9 @@ fn one_failure_of_a_new_bug_is_found_among_those_of_an_old_one_in_the_same_words
             Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(count));
         let mut new = failures(&head, Bug::BadSnapshot, wipe_then_crash);
         plans.extend(new.next());
-        let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
-        let found = Change { base: &base, head: &head }.find_new_bug(&failure_type, &plans);
-        let (index, shrunk, attribution) = found.unwrap().unwrap();
-        assert_eq!((index, attribution.origin), (count, BugOrigin::Introduced));
-        assert_eq!(head.culprit(&shrunk.plan), Some(Bug::BadSnapshot));
+        let found = unexcused(Change { base: &base, head: &head }, &plans).unwrap();
+        assert_eq!(found.place, count);
+        assert_eq!(head.culprit(&found.shrunk.unwrap().plan), Some(Bug::BadSnapshot));
     }
 }
 
@@ -289,9 +300,7 @@ fn new_bug_among(base: &Named, head: &Named, edit: impl Fn(&mut Plan)) -> Option
     let is_new = |plan: &Plan| head.toy.culprit(plan) == Some(Bug::BadSnapshot);
     plans.extend((0..200).map(wipe_then_crash).find(is_new));
     plans.iter_mut().for_each(edit);
-    let failure_type = FailureType::of(&head.toy.failure(&plans[0]).unwrap());
-    let found = Change { base, head }.find_new_bug(&failure_type, &plans).unwrap();
-    found.map(|(.., attribution)| attribution.origin)
+    unexcused(Change { base, head }, &plans).map(|found| found.attribution.origin)
 }
 
 #[test]
@@ -393,19 +402,7 @@ fn every_failure_is_run_on_the_base_however_long_they_are() {
     let (base, head) = (Toy::with(&[Bug::OldLease]), Toy::with(&[Bug::OldLease, Bug::BadSnapshot]));
     let mut plans = Vec::from_iter(failures(&head, Bug::OldLease, |it| plan(it, [])).take(1_000));
     plans.extend(failures(&head, Bug::BadSnapshot, wipe_then_crash).next());
-    let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
-    let found =
-        |plans: &[Plan]| Change { base: &base, head: &head }.find_new_bug(&failure_type, plans);
-    assert_eq!(found(&plans).unwrap().map(|(index, ..)| index), Some(1_000));
-    assert!(found(&plans[..1_000]).unwrap().is_none());
-}
-
-#[test]
-fn an_inherited_bug_that_is_too_dear_to_study_is_still_told_by_its_wording_and_faults() {
-    let mut toy = Toy::with(&[Bug::OldLease, Bug::BadSnapshot]);
-    let plan = failures(&toy, Bug::BadSnapshot, wipe_then_crash).next().unwrap();
-    let known = analyse(&Toy::with(&[Bug::BadSnapshot]), &plan).unwrap();
-    toy.runs_left = 3.into();
-    let bug = KnownBug::learn_while_allowed(&toy, &known).unwrap().to_string();
-    assert!(bug.starts_with("its wording; a "), "{bug}");
+    let found = |plans: &[Plan]| unexcused(Change { base: &base, head: &head }, plans);
+    assert_eq!(found(&plans).map(|found| found.place), Some(1_000));
+    assert!(found(&plans[..1_000]).is_none());
 }

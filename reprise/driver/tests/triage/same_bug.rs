@@ -1,5 +1,6 @@
 //! Neither shrinking, hardening nor `verify` takes one bug for another.
 
+use crate::declared::examine;
 use crate::toy::{Bug, Toy, fault, fresh, plan};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
@@ -243,9 +244,7 @@ fn a_declared_bug_is_known_by_its_plans_faults_and_by_the_probes_that_it_names()
     let missed = &oracle.catalog().probes[hits.iter().position(|&it| it == 0).unwrap()].name;
     let is_taken_for_it = |plan: &Plan, probes: &[String]| {
         let bug = KnownBug::declared(&paused, Some(&stale()), probes);
-        let case = (plan, &FailureType::of(&stale()));
-        let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan));
-        matches!(likeness.unwrap(), Likeness::Same(_))
+        matches!(examine(&oracle, &bug, plan), Likeness::Excused(_))
     };
     assert!(is_taken_for_it(&paused, &[]));
     assert!(!is_taken_for_it(&short(1, &[Action::Crash]), &[]));
@@ -263,20 +262,18 @@ fn is_a_crash_taken_for_a_pause(oracle: &dyn Oracle) -> bool {
     let mut known = analyse(oracle, &paused).unwrap();
     known.plan.forbidden_faults.clear();
     let bug = KnownBug::learn(oracle, &known).unwrap();
-    let case = (&failing(Action::Crash), &FailureType::of(&stale()));
-    let likeness = KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan));
-    matches!(likeness.unwrap(), Likeness::Same(_))
+    matches!(examine(oracle, &bug, &failing(Action::Crash)), Likeness::Excused(_))
 }
 
 #[test]
-fn another_kind_of_fault_leads_to_the_known_bug_only_if_it_fails_under_the_same_lucks() {
+fn another_kind_of_fault_has_no_receipt_even_if_it_fails_under_the_same_lucks() {
     let with = |crash_fails: fn(&Plan) -> bool| {
         is_a_crash_taken_for_a_pause(&failing(move |plan| {
             let by_pause = has(plan, Action::Pause) && one_in(3, plan);
             (by_pause || has(plan, Action::Crash) && crash_fails(plan)).then(stale)
         }))
     };
-    assert!(with(|plan| one_in(3, plan)));
+    assert!(!with(|plan| one_in(3, plan)));
     assert!(!with(|_| true) && !with(|plan| one_in(2, plan)));
 }
 
@@ -305,11 +302,8 @@ fn a_bug_with_the_same_wording_and_the_same_kind_of_fault_is_told_by_its_probes(
         (plan.faults.iter().any(|it| it.target == leader) || plan.faults.len() > 1).then(stale)
     });
     let bug = KnownBug::learn(&oracle, &analyse(&oracle, &crashes(&[0])).unwrap()).unwrap();
-    let examine = |nodes| {
-        let case = (&crashes(nodes), &FailureType::of(&stale()));
-        KnownBug::examine(&[&bug], case, oracle.catalog(), |plan| oracle.run(plan)).unwrap()
-    };
-    assert!(matches!(examine(&[0]), Likeness::Same(_)));
+    let examine = |nodes| examine(&oracle, &bug, &crashes(nodes));
+    assert!(matches!(examine(&[0]), Likeness::Excused(_)));
     assert!(matches!(examine(&[1, 2]), Likeness::Other(_, why) if why.contains("failover")));
 }
 
@@ -340,40 +334,57 @@ fn likeness_under_buggify() -> Likeness {
         (on_leader.any(|it| it.action == Action::Crash) || has(plan, site.clone())).then(stale)
     }));
     let bug = KnownBug::learn(&oracle, &analyse(&oracle, &known).unwrap()).unwrap();
-    let case = (&with(site.clone()), &FailureType::of(&stale()));
-    KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap()
+    examine(&oracle, &bug, &with(site.clone()))
 }
 
 #[test]
-fn a_known_bug_that_buggify_leads_to_is_no_new_finding() {
-    assert!(matches!(likeness_under_buggify(), Likeness::Undecided(_)));
-}
-
-/// A second bug there gives the very same runs.
-#[test]
-#[should_panic(expected = "the second bug is Undecided")]
-fn known_issue_a_second_bug_that_buggify_leads_to_the_same_probes_is_ignored() {
-    let likeness = likeness_under_buggify();
-    assert!(matches!(likeness, Likeness::Other(..)), "the second bug is {likeness:?}");
+fn a_failure_that_buggify_leads_to_the_same_probes_has_no_receipt() {
+    assert!(matches!(likeness_under_buggify(), Likeness::Other(_, why) if why.contains("no restart")));
 }
 
 /// Whether the bug that `known` shows, with all its faults, is taken to be that of `other`.
 fn is_taken_for(oracle: &dyn Oracle, known: Plan, other: &Plan) -> bool {
     let shrunk = analyse(oracle, &known).unwrap();
     let bug = KnownBug::learn(oracle, &ShrunkFailure { plan: known, ..shrunk }).unwrap();
-    let case = (other, &FailureType::of(&stale()));
-    match KnownBug::examine(&[&bug], case, oracle.catalog(), |it| oracle.run(it)).unwrap() {
-        Likeness::Same(_) => true,
+    match examine(oracle, &bug, other) {
+        Likeness::Excused(_) => true,
         Likeness::Other(..) => false,
         likeness => panic!("{likeness:?}"),
     }
 }
 
 #[test]
-fn a_plain_fault_that_only_gave_the_timing_is_no_need_of_the_bug() {
+fn a_plain_fault_that_only_gave_the_timing_is_shrunk_away_and_no_need_of_the_bug() {
     let oracle = failing(|plan| has(plan, Action::PowerLoss).then(stale));
     let known = short(1, &[Action::Pause, Action::PowerLoss]);
-    assert!(is_taken_for(&oracle, known, &short(2, &[Action::PowerLoss])));
+    let shrunk = analyse(&oracle, &known).unwrap().plan;
+    assert!(is_taken_for(&oracle, shrunk, &short(2, &[Action::PowerLoss])));
+}
+
+#[test]
+fn a_failure_that_misses_just_one_of_the_bugs_probes_has_no_receipt() {
+    let oracle = failing(|plan| (!plan.faults.is_empty()).then(stale));
+    let crash = Plan { faults: vec![fault(5, 0, Action::Crash)], ..short(1, &[]) };
+    let with = |probes: &[&str]| {
+        let probes = Vec::from_iter(probes.iter().map(|&name| name.into()));
+        examine(&oracle, &KnownBug::declared(&crash, None, &probes), &crash)
+    };
+    assert!(matches!(with(&["failover", "rejoined"]), Likeness::Excused(_)));
+    for third in ["snapshot", "a probe that an edit has removed"] {
+        assert!(matches!(with(&["failover", "rejoined", third]), Likeness::Other(..)));
+    }
+}
+
+#[test]
+fn words_alone_give_a_violation_no_receipt_but_a_crash_is_known_by_its_place() {
+    let plan = short(1, &[]);
+    let with = |failure: Failure| {
+        let bug = KnownBug::declared(&plan, Some(&failure), &[]);
+        examine(&failing(|_| Some(failure.clone())), &bug, &plan)
+    };
+    assert!(matches!(with(stale()), Likeness::Undecided));
+    assert!(matches!(with(crash("memory", "it holds too much")), Likeness::Undecided));
+    assert!(matches!(with(crash("panic", "index in boot")), Likeness::Excused(_)));
 }
 
 /// One failover in three reaches `old_lease`, and each reaches two probes of the outage.

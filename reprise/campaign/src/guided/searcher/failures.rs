@@ -3,8 +3,9 @@
 use super::{Searcher, failure_id};
 use crate::Batch;
 use reprise_driver::runner::{Input, Run, RunError, Runner, SPIN, unrepeated_in_search};
-use reprise_driver::triage::{FailureType, Witness};
+use reprise_driver::triage::{FailureType, KnownBug, Witness, symptoms};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, Plan};
+use std::collections::BTreeSet;
 
 impl Searcher {
     /// A plan that killed its process may have a shortened calm, in which variations of it could
@@ -42,14 +43,16 @@ impl Searcher {
             return Ok(());
         }
         let failure_type = FailureType::of(&seen);
-        self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
+        if self.goal.base.is_none() {
+            self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
+        }
         if !self.is_sampled(&failure_type) {
             let run = runner.run(&Input::Plan(&plan))?;
             self.goal.charge_for_failure(&run, &mut batch.tally.totals);
             batch.tally.totals.guided.second_runs += 1;
             if run.failure.as_ref().is_some_and(|failure| FailureType::of(failure) == failure_type)
             {
-                if self.goal.ignores(&failure_type) {
+                if self.goal.ignores(&failure_type) && !self.is_compared(&failure_type) {
                     *self.shared().failures.entry(failure_type).or_default() += 1;
                     batch.tally.totals.guided.failures_ignored += 1;
                 } else {
@@ -62,6 +65,38 @@ impl Searcher {
         let is_verdict = seen.property != SPIN && seen.kind != FailureKind::Unsupported;
         let otherwise = is_verdict.then(|| unrepeated_in_search(Some(&seen)));
         self.check(runner, plan, otherwise, batch)
+    }
+
+    /// Examines a run that went past an ignored violation. Some that have a receipt are recorded too, so that
+    /// the user and `verify` can look at them.
+    pub(super) fn check_ignored(
+        &mut self,
+        runner: &mut Runner,
+        plan: Plan,
+        batch: &mut Batch,
+    ) -> Result<(), RunError> {
+        let passed = self.goal.passed_symptoms().into_iter().filter(|it| KnownBug::can_learn(it));
+        let mut shown = BTreeSet::from_iter(passed.cloned());
+        // One run tells which it has, and saves one for each of the others.
+        if shown.len() > 2 {
+            let whole = Plan { calm_for: self.whole_calm(runner, &plan)?, ..plan.clone() };
+            let run = runner.run(&Input::Plan(&whole))?;
+            self.goal.charge_for_failure(&run, &mut batch.tally.totals);
+            shown = &shown & &symptoms(&run);
+        }
+        let mut left_out = self.set_apart(runner, &plan, |it| shown.contains(it), batch)?;
+        left_out.retain(|witness| {
+            let failure_type = FailureType::of(witness.failure());
+            self.is_compared(&failure_type) || self.is_sampled(&failure_type)
+        });
+        batch.tally.totals.guided.failures_ignored += u64::from(left_out.is_empty());
+        left_out.into_iter().for_each(|witness| self.record(witness.plan, witness.run, batch));
+        Ok(())
+    }
+
+    /// Whether each such failure needs a receipt from a base, and so must be on record.
+    fn is_compared(&self, failure_type: &FailureType) -> bool {
+        self.goal.base.is_some() && !self.goal.profile_ignores(failure_type)
     }
 
     /// Draws whether the next failure of this type gets the full treatment. See [`Shared::new`].
@@ -112,7 +147,7 @@ impl Searcher {
 
     /// Records the failures of a plan that have an ignored finding's symptom, but not its bug. Returns
     /// those that have both.
-    pub(super) fn set_apart(
+    fn set_apart(
         &mut self,
         runner: &mut Runner,
         plan: &Plan,

@@ -8,7 +8,7 @@ use super::schedule::{Schedule, Source};
 use crate::{Batch, Goal, Mode, Profile};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
-use reprise_driver::triage::{FailureType, KnownBug};
+use reprise_driver::triage::FailureType;
 use reprise_plan::{Catalog, NodeId, Plan, RunPoint, SearchStep, Seed, Span};
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -308,13 +308,7 @@ impl Searcher {
             return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
         }
         if run.ignored {
-            // Some are recorded, so that the user, `verify` and the gate can look at them.
-            let mut left_out =
-                self.set_apart(runner, &parse(&plan)?, KnownBug::can_learn, batch)?;
-            left_out
-                .retain(|it| it.run.failure.iter().any(|it| self.is_sampled(&FailureType::of(it))));
-            batch.tally.totals.guided.failures_ignored += u64::from(left_out.is_empty());
-            left_out.into_iter().for_each(|it| self.record(it.plan, it.run, batch));
+            self.check_ignored(runner, parse(&plan)?, batch)?;
         }
         match source {
             Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch),

@@ -10,7 +10,7 @@ use anyhow::{Result, bail};
 use console::style;
 use reprise_driver::runner::{Build, Source};
 use reprise_driver::triage::{
-    FailureType, KnownBug, Likeness, Oracle, Standing, try_lucks, with_luck,
+    FailureType, KnownBug, Likeness, Oracle, Standing, Witness, try_lucks, with_luck,
 };
 use reprise_plan::{Failure, Plan};
 use serde_json::json;
@@ -102,9 +102,13 @@ fn is_excused(oracle: &dyn Oracle, build: &Build, plan: &Plan, failure: &Failure
             known.extend(shown.into_iter().filter(|it| it.0 == failure_type).map(|it| it.1));
         }
     }
-    let (known, case) = (Vec::from_iter(&known), (plan, &failure_type));
-    let examine = || KnownBug::examine(&known, case, oracle.catalog(), |plan| oracle.run(plan));
-    Ok(!known.is_empty() && !matches!(examine()?, Likeness::Other(..)))
+    if known.is_empty() {
+        return Ok(false);
+    }
+    let run = |plan: &Plan| oracle.run(plan);
+    let Some(witness) = Witness::find(plan, &failure_type, run)? else { return Ok(false) };
+    let likeness = KnownBug::examine(&Vec::from_iter(&known), &witness, oracle.catalog(), run)?;
+    Ok(!matches!(likeness, Likeness::Other(..)))
 }
 
 fn answer(results: &[(String, Result<Option<Proof>>)]) -> Answer {

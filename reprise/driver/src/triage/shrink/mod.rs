@@ -20,7 +20,7 @@ mod time;
 mod walk;
 mod weaken;
 
-pub(crate) use runaway::is_runaway;
+pub(crate) use runaway::{is_growth, is_runaway};
 
 use crate::triage::{Oracle, TriageError};
 use reprise_plan::{Failure, Plan};
@@ -92,18 +92,6 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
         trimmed: trimmed.unwrap_or_else(|| search.plan().clone()),
         unthinned: unthinned.unwrap_or_else(|| search.plan().clone()),
     })
-}
-
-/// Only drops the time and the faults that go easily, which takes a small part of a whole shrink. Also
-/// gives the events that it took.
-pub(crate) fn shrink_roughly(oracle: &dyn Oracle, plan: &Plan) -> Result<(Plan, u64), TriageError> {
-    let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
-    trim(&mut search)?;
-    search.fix_key_probes();
-    time::skip_to_the_end(&mut search)?;
-    load::drop_late(&mut search)?;
-    faults::remove(&mut search)?;
-    Ok((search.plan().clone(), search.work()))
 }
 
 fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {

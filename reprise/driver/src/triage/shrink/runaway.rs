@@ -11,7 +11,7 @@ pub(crate) fn is_runaway(failure_type: &FailureType) -> bool {
 }
 
 /// Work that grows without bound meets one limit or the other first, and at no particular place.
-pub(super) fn is_growth(failure_type: &FailureType) -> bool {
+pub(crate) fn is_growth(failure_type: &FailureType) -> bool {
     matches!(
         (failure_type.kind, failure_type.property.as_str()),
         (FailureKind::Hang, "event_storm") | (FailureKind::Crash, "memory" | "output")

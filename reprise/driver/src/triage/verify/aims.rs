@@ -42,7 +42,7 @@ pub(super) fn groups_of_counts(plan: &Plan) -> Vec<(Range<usize>, u32)> {
 }
 
 /// A fault that strikes when and where it did in a run, but between two handlers.
-pub(super) fn timed(plan: &Plan, index: usize, run: &Run) -> Option<Fault> {
+pub(crate) fn timed(plan: &Plan, index: usize, run: &Run) -> Option<Fault> {
     let (effect, mut fault) =
         (run.outcome.as_ref()?.faults.get(index)?, plan.faults[index].clone());
     (fault.at, fault.on, fault.target) =

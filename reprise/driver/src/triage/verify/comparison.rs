@@ -4,11 +4,11 @@
 //! fails like the original. The *features* of the original are its symptom, its wording, and the
 //! probes that it hits and a run without its faults does not.
 
-use super::duel::is_same_run;
 use super::{Counterexample, OtherBug, Source, Tally, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
+use crate::triage::origin::is_same_run;
 use crate::triage::parallel::run_all;
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};

@@ -13,7 +13,7 @@
 
 use super::aims::near_catches;
 use super::comparison::{Comparison, Observed, Trial};
-use super::population::with_capped_load;
+use crate::triage::vary::with_capped_load;
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
 use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};

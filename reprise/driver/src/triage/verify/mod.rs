@@ -12,24 +12,16 @@
 //! - `unchecked` notices if that build passes only because it checks less.
 
 mod aims;
-mod blame;
 mod comparison;
 pub(super) mod deleted_check;
-mod duel;
 mod extended;
 mod guards;
-mod lenient;
-mod new_probes;
-mod no_verdict;
-pub(super) mod origin;
-mod places;
 mod population;
 mod queue;
-mod roads;
-mod search;
-mod twins;
 mod unchecked;
 mod unreported;
+
+pub(super) use aims::timed;
 
 use crate::triage::{Difference, FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison, Observed};

@@ -5,14 +5,11 @@
 
 use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
-use crate::triage::vary::{KeyedRng, forget_sites, vary};
-use reprise_plan::{Catalog, Plan, Span, Target, Window};
+use crate::triage::vary::{KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load};
+use reprise_plan::{Catalog, Plan, Span, Window};
 use std::ops::Range;
 
-/// Each generation may multiply the load. Unchecked, that overloads a correct system, which then
-/// misses its deadline for recovery.
-const RATE_FACTOR_MAX: u32 = 4;
-/// Each generation may also lengthen the run. One that has grown this much is not varied further.
+/// Each generation may lengthen the run. One that has grown this much is not varied further.
 const GROWTH_MAX: u64 = 16;
 const EVENTS_MIN: u64 = 10_000;
 /// How long load goes on into the calm, if the original needs none there.
@@ -68,9 +65,11 @@ impl Population {
     pub fn new(comparison: &Comparison<'_>) -> Population {
         let original = &comparison.trials[0];
         let events = original.events();
+        let run = &original.sides().next().expect("the new build has run the plan").run;
+        let by_role = aimed_by_role(&original.plan, run);
         let root = |plan| Parent::new(plan, 1.0, events);
         Population {
-            parents: vec![root(original.plan.clone()), root(aimed_by_role(original))],
+            parents: vec![root(original.plan.clone()), root(by_role)],
             roots: vec![0, 1],
             failing: Vec::new(),
             failing_after: Vec::new(),
@@ -85,26 +84,6 @@ impl Population {
             }),
             events_max: GROWTH_MAX * events.max(EVENTS_MIN),
         }
-    }
-
-    /// Variations will be derived from this plan as they are from the one in question.
-    pub fn add_root(&mut self, plan: Plan) {
-        self.roots.push(self.parents.len());
-        self.parents.push(Parent::new(plan, 1.0, self.parents[0].events));
-    }
-
-    /// The plans that have failed. Those whose variations fail most come first.
-    pub fn fittest(&self) -> impl Iterator<Item = &Plan> {
-        let mut failing = Vec::from_iter(self.failing.iter().map(|&it| &self.parents[it]));
-        failing.sort_by(|a, b| b.expected_yield().total_cmp(&a.expected_yield()));
-        failing.into_iter().map(|it| &it.plan)
-    }
-
-    /// The same as [`Population::next_round`], for variations that will have no children.
-    pub fn childless_round(&mut self, catalog: &Catalog, numbers: Range<usize>) -> Vec<Plan> {
-        let round = self.next_round(catalog, numbers);
-        self.pending.clear();
-        round
     }
 
     /// The variations with these numbers. Their trials must be given to [`Population::learn`].
@@ -166,34 +145,3 @@ impl Population {
     }
 }
 
-/// The plan with each fault aimed at the role that its node had, since other luck may give that
-/// role to another node.
-fn aimed_by_role(original: &Trial) -> Plan {
-    let mut plan = original.plan.clone();
-    let outcome = original.sides().next().and_then(|side| side.run.outcome.as_ref());
-    for (fault, effect) in plan.faults.iter_mut().zip(outcome.iter().flat_map(|it| &it.faults)) {
-        if let (Target::Nodes(_), Some(role)) = (&fault.target, effect.roles.first()) {
-            fault.target = Target::Role(role.clone());
-        }
-    }
-    plan
-}
-
-/// Moves the faults against the system's timers, and perhaps runs the plan up to a tenth faster or
-/// slower. Children do not inherit this, so no line of variations can come to rely on the old
-/// build's exact timing, which any edit may change.
-fn jittered(mut plan: Plan, rng: &mut KeyedRng) -> Plan {
-    if rng.one_in(2) {
-        timeline::scale(&mut plan, 900 + rng.below(201));
-    }
-    let delay = Span::micros(rng.below(Span::secs(1).as_micros()));
-    timeline::insert(&mut plan, Span::ZERO, delay);
-    plan
-}
-
-/// RunMode a variation's background load to a few times the original's.
-pub(super) fn with_capped_load(mut varied: Plan, original: &Plan) -> Plan {
-    let rate = &mut varied.workload.rate;
-    *rate = original.workload.rate.saturating_mul(RATE_FACTOR_MAX).min(*rate);
-    varied
-}

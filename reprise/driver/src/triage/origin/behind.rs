@@ -1,0 +1,87 @@
+//! Finds the failures that a run's first one hides. A run ends at a violation unless its plan ignores that.
+
+use super::Change;
+use super::lenient::Lenient;
+use crate::runner::{Run, RunError};
+use crate::triage::parallel::each_on_threads;
+use crate::triage::{FailureType, Oracle, TriageError};
+use reprise_plan::{FailureKind, IgnoredSymptom, Plan, Violation};
+use std::collections::BTreeSet;
+
+/// The base runs so many seeds at a time, until they show nothing new.
+const SEEDS_PER_ROUND: usize = 8;
+
+impl Change<'_> {
+    /// The violations that the base has under many of these plans. A hunt of the change must go past those,
+    /// or they would end its runs before any new bug.
+    pub fn common_violations(
+        &self,
+        mut plans: impl Iterator<Item = Plan>,
+    ) -> Result<BTreeSet<FailureType>, TriageError> {
+        let base = Lenient(*self);
+        let mut common = BTreeSet::new();
+        loop {
+            let round = Vec::from_iter(plans.by_ref().take(SEEDS_PER_ROUND));
+            let known = common.len();
+            for (_, shown) in each_on_threads(base.jobs(), &round, |plan| go_past(&base, plan, &common))? {
+                common.extend(shown.into_iter().filter(|shown| shown.kind == FailureKind::Violation));
+            }
+            if common.len() == known {
+                return Ok(common);
+            }
+        }
+    }
+
+    /// For each of these plans, the other symptoms that the change shows once it goes past this one, with a
+    /// plan that gets to them all.
+    pub fn symptoms_behind(
+        &self,
+        first: &FailureType,
+        plans: &[Plan],
+    ) -> Result<Vec<(Plan, BTreeSet<FailureType>)>, TriageError> {
+        let passed = BTreeSet::from([first.clone()]);
+        let mut behind = each_on_threads(self.head.jobs(), plans, |plan| go_past(self.head, plan, &passed))?;
+        behind.iter_mut().for_each(|(_, shown)| _ = shown.remove(first));
+        Ok(behind)
+    }
+}
+
+/// Runs a plan until it ignores each of its violations, beginning with those that are `known`.
+fn go_past(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    known: &BTreeSet<FailureType>,
+) -> Result<(Plan, BTreeSet<FailureType>), TriageError> {
+    let mut plan = Plan { recorded: None, ..plan.clone() };
+    let mut shown = BTreeSet::new();
+    let mut next = known.clone();
+    loop {
+        for FailureType { property, symptom, .. } in std::mem::take(&mut next) {
+            plan.report.stop_ignoring(&property, &symptom);
+            plan.report.ignore.push(IgnoredSymptom { property, symptom });
+        }
+        let run = match oracle.run(&plan) {
+            Err(TriageError::Run(RunError::Invalid(_))) => return Ok((plan, shown)),
+            run => run?,
+        };
+        shown.extend(symptoms(&run));
+        next.extend(run.failure.iter().map(FailureType::of).filter(|last| {
+            last.kind == FailureKind::Violation && !plan.report.ignores(&last.property, &last.symptom)
+        }));
+        if next.is_empty() {
+            return Ok((plan, shown));
+        }
+    }
+}
+
+/// Every symptom that a run showed, ignored or not.
+pub fn symptoms(run: &Run) -> BTreeSet<FailureType> {
+    let mut ignored = Vec::new();
+    if let Some(outcome) = &run.outcome {
+        ignored.extend(outcome.ignored.clone());
+        let later = outcome.also_ignored.iter();
+        ignored.extend(later.map(|later| Violation::new(&later.property, &later.symptom, "")));
+    }
+    let ignored = ignored.into_iter().map(|violation| FailureType::of(&violation.into()));
+    ignored.chain(run.failure.iter().map(FailureType::of)).collect()
+}
