@@ -5,6 +5,7 @@ use crate::driver::{self, Driver};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 const ON_BASE: [&str; 3] =
     ["timed-out-write-refused", "lease-ignores-suspension", "snapshot-keeps-recent-changes"];
@@ -39,6 +40,9 @@ pub struct Args {
     /// The cores of each hunt
     #[arg(long, default_value_t = 4)]
     jobs: u32,
+    /// How many changes to build and judge side by side
+    #[arg(long, default_value_t = 1)]
+    at_once: usize,
     /// Where to keep the builds, and a state directory for each change
     #[arg(long, default_value = "target/gate")]
     out: PathBuf,
@@ -53,32 +57,51 @@ pub fn run(args: &Args) -> Result<()> {
     changes.sort();
     changes.extend(PLANTED.map(|name| format!("zoo/{name}.patch").into()));
     let base = build(&driver, args, None)?;
-    let mut wrong = Vec::new();
-    for patch in changes {
-        let name = patch.file_stem().unwrap_or_default().display().to_string();
-        if !args.only.is_empty() && !args.only.contains(&name) {
-            continue;
+    changes.retain(|patch| args.only.is_empty() || args.only.contains(&name_of(patch)));
+    let waiting = Mutex::new(changes.iter());
+    let next = || waiting.lock().expect("nothing panics while holding the list").next();
+    let judge_in_turn = || -> Result<Vec<String>> {
+        let mut wrong = Vec::new();
+        while let Some(patch) = next() {
+            let hunt = judge(&driver, args, &base, patch)?;
+            println!("{}: {}", name_of(patch), outcome(&hunt)?);
+            let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
+            wrong.extend((hunt["verdict"] != right).then(|| name_of(patch)));
         }
-        let (head, state) = (build(&driver, args, Some(&patch))?, args.out.join(&name));
-        if state.exists() {
-            std::fs::remove_dir_all(&state)?;
-        }
-        let hunt = driver.hunt(&[
-            "hunt".into(),
-            "--first".into(),
-            format!("--base={base}"),
-            format!("--build={head}"),
-            format!("--state={}", state.display()),
-            format!("--budget={}", args.budget),
-            format!("--jobs={}", args.jobs),
-        ])?;
-        println!("{name}: {}", outcome(&hunt)?);
-        if hunt["verdict"] != if patch.starts_with("zoo/harmless") { "passed" } else { "failed" } {
-            wrong.push(name);
-        }
-    }
+        Ok(wrong)
+    };
+    let wrong = std::thread::scope(|scope| {
+        let threads = Vec::from_iter((0..args.at_once).map(|_| scope.spawn(judge_in_turn)));
+        let ended = threads.into_iter().map(|thread| thread.join().expect("it does not panic"));
+        ended.collect::<Result<Vec<_>>>()
+    })?
+    .concat();
     ensure!(wrong.is_empty(), "blamed or missed: {}", wrong.join(", "));
     Ok(())
+}
+
+fn name_of(patch: &Path) -> String {
+    patch.file_stem().unwrap_or_default().display().to_string()
+}
+
+/// The hunt of one change, which is also kept in its state directory as `hunt.json`.
+fn judge(driver: &Driver, args: &Args, base: &str, patch: &Path) -> Result<Value> {
+    let head = build(driver, args, Some(patch))?;
+    let state = args.out.join(name_of(patch));
+    if state.exists() {
+        std::fs::remove_dir_all(&state)?;
+    }
+    let hunt = driver.hunt(&[
+        "hunt".into(),
+        "--first".into(),
+        format!("--base={base}"),
+        format!("--build={head}"),
+        format!("--state={}", state.display()),
+        format!("--budget={}", args.budget),
+        format!("--jobs={}", args.jobs),
+    ])?;
+    std::fs::write(state.join("hunt.json"), hunt.to_string())?;
+    Ok(hunt)
 }
 
 /// The path of the base's build, or of that with a change.

@@ -3,8 +3,8 @@
 
 use super::comparison::Trial;
 use crate::runner::Run;
-use crate::triage::vary::{call_counts, renumber};
-use reprise_plan::{Action, CrashPoint, Fault, NodeId, Plan, Span, Target};
+use crate::triage::vary::call_counts;
+use reprise_plan::{Action, CrashPoint, Fault, Plan, Span, Target};
 use std::ops::Range;
 
 /// How far each pass of [`near_catches`] moves a count. Small moves are the likeliest, and get most tries.
@@ -17,8 +17,6 @@ const CRASH_POINTS: u32 = 32;
 
 #[derive(Clone)]
 pub(super) enum Place {
-    /// Each node's new number.
-    Nodes(Vec<NodeId>),
     /// What is added to these of the plan's counts of calls.
     Calls(Range<usize>, i32),
 }
@@ -26,7 +24,6 @@ pub(super) enum Place {
 impl Place {
     pub fn aim(&self, mut plan: Plan) -> Plan {
         match self {
-            Place::Nodes(nodes) => plan.faults.iter_mut().for_each(|it| renumber(it, nodes)),
             Place::Calls(which, more) => (call_counts(&mut plan).take(which.end).skip(which.start))
                 .for_each(|it| *it = it.saturating_add_signed(*more)),
         }
