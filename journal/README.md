@@ -77,6 +77,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A new benchmark for the search](search-benchmark.md)
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 - [Judging a change against its base](gate.md)
+- [Receipts: why a failing run does not count](receipts.md)
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)

@@ -33,7 +33,8 @@ impl GateTerms {
 /// Puts those of the `compared` findings that have an origin in a list of their campaign's findings.
 pub fn keep_comparisons(compared: &[Finding], findings: &mut Vec<(Finding, Vec<Seed>)>) {
     for compared in compared.iter().filter(|it| it.attribution.is_some()) {
-        let has_own_symptom = findings.iter().all(|(it, _)| it.failure_type != compared.failure_type);
+        let has_own_symptom =
+            findings.iter().all(|(it, _)| it.failure_type != compared.failure_type);
         match findings.iter_mut().find(|(it, _)| it.id == compared.id) {
             Some((listed, _)) if listed.failure_type == compared.failure_type => {
                 *listed = Finding { seeds: listed.seeds, ..compared.clone() };

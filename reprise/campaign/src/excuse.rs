@@ -1,7 +1,7 @@
 //! Why a finding does not count. A campaign passes only if each of its findings has an [`Excuse`], and
 //! the exit status, the reports and a farm's lists all go by that.
 
-use crate::{Finding, Goal, Profile, IgnoredFinding};
+use crate::{Finding, Goal, IgnoredFinding, Profile};
 use reprise_driver::triage::{BugOrigin, FailureType};
 use reprise_plan::{IgnoredSymptom, Reporting};
 use std::collections::BTreeSet;

@@ -191,7 +191,20 @@ pub struct Declaration {
 impl IgnoredFinding {
     /// One of which nothing else is known.
     pub fn by_symptom(id: FindingId, failure_type: FailureType) -> IgnoredFinding {
-        IgnoredFinding { id, failure_type, is_exact: true, bug: KnownBug::default(), first_build: None }
+        IgnoredFinding {
+            id,
+            failure_type,
+            is_exact: true,
+            bug: KnownBug::default(),
+            first_build: None,
+        }
+    }
+
+    /// The entry of a profile's `report.ignore` that leaves out its symptom, whichever bug causes that.
+    pub fn profile_entry(&self) -> String {
+        let FailureType { property, symptom, .. } = &self.failure_type;
+        let [property, symptom] = [property, symptom].map(|text| toml::Value::from(text.as_str()));
+        format!("{{ property = {property}, symptom = {symptom} }}")
     }
 
     /// Whether failures of this type are the ones to ignore.

@@ -113,8 +113,11 @@ impl Goal {
         let later = Vec::from_iter(later.map(|ignored| &ignored.bug));
         let mut run = |plan: &Plan| runner.run(&Input::Plan(plan));
         let mut is_excused = false;
-        if !later.is_empty() && let Some(witness) = Witness::find(&own.plan, &failure_type, &mut run)? {
-            is_excused = matches!(KnownBug::examine(&later, &witness, catalog, run)?, Likeness::Excused(_));
+        if !later.is_empty()
+            && let Some(witness) = Witness::find(&own.plan, &failure_type, &mut run)?
+        {
+            is_excused =
+                matches!(KnownBug::examine(&later, &witness, catalog, run)?, Likeness::Excused(_));
         }
         if !is_excused {
             own.failure.evidence.insert(0, Finding::unlike_on_base(&others));
@@ -140,7 +143,8 @@ impl Goal {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
             let known = Vec::from_iter(ignored.clone().map(|ignored| &ignored.bug));
             // Such a failure may take seconds to repeat, and no run could add to its symptom.
-            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default()) {
+            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default())
+            {
                 match KnownBug::default().is_only_words(failure_type) {
                     true => totals.ignored_undecided += 1,
                     false => totals.ignored_alike += 1,

@@ -75,7 +75,8 @@ impl Report {
         let findings = self.findings.iter().map(|stored| &stored.finding);
         // Until a gate's failures are compared, each may be the base's.
         let is_waiting = self.campaign.goal.base.is_some() && !self.is_compared();
-        let counts = |finding: &&Finding| finding.counts() && !(is_waiting && finding.attribution.is_none());
+        let counts =
+            |finding: &&Finding| finding.counts() && !(is_waiting && finding.attribution.is_none());
         let failures = Vec::from_iter(findings.clone().filter(counts).map(|it| &it.failure));
         // Findings lag behind failures in a campaign that is running or was killed.
         let is_lagging = self.totals.seeds_failed > findings.map(|it| it.seeds).sum();
@@ -146,7 +147,8 @@ impl WorkDone<'_> {
         let done = if goal.checks_seeds() { totals.seeds_checked } else { totals.guided.seeds };
         let has_limit = goal.budget.is_some() || goal.time_limit.is_some() || goal.runs.is_some();
         Some(if goal.base.is_some() && !self.is_compared {
-            "has not been compared with its base; `hunt --resume` does that, given both builds".into()
+            "has not been compared with its base; `hunt --resume` does that, given both builds"
+                .into()
         } else if goal.first && counting.iter().any(|it| goal.looks_for(&it.recorded_type())) {
             return None;
         } else if done == 0 && (goal.checks_seeds() || totals.guided.runs == 0) {
@@ -174,7 +176,8 @@ impl WorkDone<'_> {
     fn undecided(&self) -> Option<String> {
         let WorkDone { goal, totals, rechecks, .. } = *self;
         if !goal.gate.lost_checks.is_empty() {
-            let names = Vec::from_iter(goal.gate.lost_checks.iter().map(|name| format!("`{name}`")));
+            let names =
+                Vec::from_iter(goal.gate.lost_checks.iter().map(|name| format!("`{name}`")));
             return Some(format!(
                 "the change has removed or altered the base's check {}; name each with --removed to \
                  accept that",
@@ -188,11 +191,7 @@ impl WorkDone<'_> {
         let lacking = lacking.fold(totals.ignored_undecided, u64::saturating_add);
         if lacking > 0 {
             let vague = goal.ignore.iter().filter(|it| it.bug.is_only_words(&it.failure_type));
-            let entries = vague.map(|IgnoredFinding { failure_type, .. }| {
-                let [property, symptom] = [&failure_type.property, &failure_type.symptom]
-                    .map(|text| toml::Value::from(text.as_str()));
-                format!("{{ property = {property}, symptom = {symptom} }}")
-            });
+            let entries = vague.map(IgnoredFinding::profile_entry);
             return Some(format!(
                 "it has only words to put {} down to an ignored bug, which needs no fault and has no \
                  probe; put a `sometimes!` at its cause, or accept every bug with its symptom by adding \

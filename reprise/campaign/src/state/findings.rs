@@ -32,8 +32,12 @@ impl State {
         // A plan file is there before the database names it, and stays, since its path was shown.
         for (finding, _) in findings {
             let receipts = finding.attribution.iter().flat_map(|found| &found.receipts).enumerate();
-            let receipts = receipts.map(|(place, receipt)| (self.receipt_file(campaign, &finding.id, place), &receipt.plan));
-            for (path, plan) in receipts.chain([(self.plan_file(campaign, &finding.id), &finding.plan)]) {
+            let receipts = receipts.map(|(place, receipt)| {
+                (self.receipt_file(campaign, &finding.id, place), &receipt.plan)
+            });
+            for (path, plan) in
+                receipts.chain([(self.plan_file(campaign, &finding.id), &finding.plan)])
+            {
                 let text = plan.to_json();
                 if !fs::read_to_string(&path).is_ok_and(|old| old == text) {
                     replace_file(&path, &text)?;

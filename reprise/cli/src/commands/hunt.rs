@@ -282,13 +282,17 @@ fn compare(
         let report = Report::read(state, id)?;
         let Some(farm) = farm.filter(|_| report.is_compared()) else { return Ok(id) };
         let sent = farm.send_comparison(state, id);
-        if report.verdict() == Verdict::Passed && let Some(news) = farm.news_of(state, id)? {
+        if report.verdict() == Verdict::Passed
+            && let Some(news) = farm.news_of(state, id)?
+        {
             id = Follower::new(cx, farm, FollowerRole::Watcher)?.follow(state, news)?;
             continue;
         }
         return match sent {
             // It is a colleague's campaign.
-            Err(error) if matches!(error.downcast_ref(), Some(Error::Refused { status: 403, .. })) => {
+            Err(error)
+                if matches!(error.downcast_ref(), Some(Error::Refused { status: 403, .. })) =>
+            {
                 note(format_args!("note: {error:#}"));
                 Ok(id)
             }
@@ -406,7 +410,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         profile,
         mode,
         isolated: args.search.isolated,
-        budget: args.budget,
+        budget: [args.budget, args.gate.terms().total_budget].into_iter().flatten().min(),
         time_limit: args.seconds.or(unlimited.then_some(DEFAULT_TIME)),
         limits_shrinking: args.budget.or(args.seconds).is_some(),
         runs: args.runs.map(NonZero::get),

@@ -269,7 +269,8 @@ impl Farm {
         }
         let name = &report.origin.as_ref().context("the campaign is not the farm's")?.name;
         let findings = report.findings.iter().map(|stored| stored.finding.clone());
-        let compared = findings.filter(|finding| finding.attribution.is_some()).map(Compared::finding);
+        let compared =
+            findings.filter(|finding| finding.attribution.is_some()).map(Compared::finding);
         let passed = Compared::Passed { failures: report.totals.seeds_failed };
         for conclusion in compared.chain((report.verdict() == Verdict::Passed).then_some(passed)) {
             self.ask(|client| client.add_comparison(name, &conclusion)).with_context(|| {

@@ -5,9 +5,7 @@ use crate::ignored::shrunk_example;
 use crate::jobs::interrupted;
 use crate::show::{headline, note};
 use anyhow::{Context as _, Result};
-use reprise_campaign::{
-    Campaign, Finding, Label, Report, State, keep_comparisons, plain_type,
-};
+use reprise_campaign::{Campaign, Finding, Label, Report, State, keep_comparisons, plain_type};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
     Attribution, BugOrigin, Change, Doubt, FailureType, FindingId, Judgement, TriageError,
@@ -64,13 +62,17 @@ impl<'a> Judge<'a> {
     pub fn judge(mut self, only: Option<&BTreeSet<FailureType>>) -> Result<()> {
         let goal = &self.campaign.goal;
         let mut waiting = self.failures();
-        waiting.retain(|symptom, _| self.is_compared(symptom) && only.is_none_or(|only| only.contains(symptom)));
+        waiting.retain(|symptom, _| {
+            self.is_compared(symptom) && only.is_none_or(|only| only.contains(symptom))
+        });
         for (finding, _) in &mut self.findings {
             // An earlier comparison was of fewer failures.
             finding.attribution.take_if(|_| waiting.contains_key(&finding.failure_type));
         }
         let mut is_over = false;
-        while let Some(symptom) = waiting.keys().min_by_key(|symptom| goal.ignores(symptom)).cloned() {
+        while let Some(symptom) =
+            waiting.keys().min_by_key(|symptom| goal.ignores(symptom)).cloned()
+        {
             let failures = waiting.remove(&symptom).expect("it is a key");
             let judged = match is_over {
                 true => Err(TriageError::Stopped.into()),
@@ -85,7 +87,9 @@ impl<'a> Judge<'a> {
         }
         if only.is_none() {
             match self.judge_unsupported_runs() {
-                Err(error) if !interrupted()?.load(Relaxed) => note(format_args!("note: {error:#}")),
+                Err(error) if !interrupted()?.load(Relaxed) => {
+                    note(format_args!("note: {error:#}"))
+                }
                 judged => judged?,
             }
         }
@@ -132,6 +136,7 @@ impl<'a> Judge<'a> {
         let goal = &self.campaign.goal;
         let has_look_alike = self.judge_look_alike(symptom)?;
         let known = known_bugs(self.state, goal, symptom, (self.change, self.base.id()))?;
+        let has_known_bugs = !known.is_empty();
         let mut runner = Runner::new(self.head);
         let mut error = None;
         let plans = failures.iter().map(|failing| self.plan_of(failing, &mut runner));
@@ -147,7 +152,7 @@ impl<'a> Judge<'a> {
         }
         if let Some(unexcused) = unexcused {
             let failing = &failures[unexcused.place];
-            let is_apart = has_receipts || goal.ignore.iter().any(|ignored| ignored.matches(symptom));
+            let is_apart = has_receipts || has_known_bugs;
             // It would only get a second name.
             if !has_look_alike {
                 self.blame(symptom, failing, unexcused, is_apart)?;
@@ -160,9 +165,15 @@ impl<'a> Judge<'a> {
             let plans = plans.collect::<Result<Vec<_>>>()?;
             // A plan that goes past this symptom has come from here, and hides nothing more.
             let is_new = |plan: &Plan| !plan.report.ignores(&symptom.property, &symptom.symptom);
-            let (seeds, plans): (Vec<_>, Vec<_>) =
-                part.iter().map(|(seed, _)| *seed).zip(plans).filter(|(_, plan)| is_new(plan)).unzip();
-            for (seed, (plan, behind)) in seeds.into_iter().zip(self.change.symptoms_behind(symptom, &plans)?) {
+            let (seeds, plans): (Vec<_>, Vec<_>) = part
+                .iter()
+                .map(|(seed, _)| *seed)
+                .zip(plans)
+                .filter(|(_, plan)| is_new(plan))
+                .unzip();
+            for (seed, (plan, behind)) in
+                seeds.into_iter().zip(self.change.symptoms_behind(symptom, &plans)?)
+            {
                 for later in behind.into_iter().filter(|later| self.is_compared(later)) {
                     waiting.entry(later).or_default().push((seed, Some(plan.clone())));
                 }
@@ -174,12 +185,15 @@ impl<'a> Judge<'a> {
     /// Judges afresh a finding that an earlier comparison has told from an old bug with its symptom. Says
     /// whether there is one that still counts.
     fn judge_look_alike(&mut self, symptom: &FailureType) -> Result<bool> {
-        let is_one = |finding: &Finding| finding.failure_type == *symptom && finding.set_apart.is_some();
+        let is_one =
+            |finding: &Finding| finding.failure_type == *symptom && finding.set_apart.is_some();
         let Some(place) = self.findings.iter().position(|(finding, _)| is_one(finding)) else {
             return Ok(false);
         };
         let mut finding = self.findings[place].0.clone();
-        if !finding.shrunk && let Some(shrunk) = shrunk_example(self.change.head, &finding)? {
+        if !finding.shrunk
+            && let Some(shrunk) = shrunk_example(self.change.head, &finding)?
+        {
             finding = self.replayed(finding.shown_by(shrunk))?;
         }
         finding.attribution = Some(self.completed(self.change.attribute(&finding.example())?));
@@ -190,7 +204,12 @@ impl<'a> Judge<'a> {
     }
 
     /// Gives an origin to the finding that has a symptom's failures. One that counts keeps the origin that it has.
-    fn record(&mut self, symptom: &FailureType, example: &Failing, attribution: Attribution) -> Result<()> {
+    fn record(
+        &mut self,
+        symptom: &FailureType,
+        example: &Failing,
+        attribution: Attribution,
+    ) -> Result<()> {
         let mut attribution = self.completed(attribution);
         let place = match self.place_of(symptom) {
             Some(place) => place,
@@ -226,7 +245,8 @@ impl<'a> Judge<'a> {
             None => self.new_finding(symptom, failing)?,
         };
         if is_apart {
-            let ignored = self.campaign.goal.ignore.iter().filter(|ignored| ignored.matches(symptom));
+            let ignored =
+                self.campaign.goal.ignore.iter().filter(|ignored| ignored.matches(symptom));
             let mut old = BTreeSet::from_iter(ignored.map(|ignored| ignored.id.clone()));
             old.extend(self.place_of(symptom).map(|place| self.findings[place].0.id.clone()));
             finding.id = self.unused_name(symptom)?;
@@ -272,7 +292,11 @@ impl<'a> Judge<'a> {
                 unsupported.push((seed, &finding.failure_type));
             }
         }
-        if lacking.into_iter().zip(runs).any(|(lacking, runs)| runs / RUNS_PER_UNSUPPORTED_MIN < lacking) {
+        if lacking
+            .into_iter()
+            .zip(runs)
+            .any(|(lacking, runs)| runs / RUNS_PER_UNSUPPORTED_MIN < lacking)
+        {
             return Ok(());
         }
         let mut runner = Runner::new(self.head);
@@ -300,7 +324,9 @@ impl<'a> Judge<'a> {
         }
         if self.state.is_short_run(self.campaign.id, *seed)? {
             let stored = self.state.guided_plan(*seed)?;
-            return Ok(stored.with_context(|| format!("the plan of short run {seed} is missing"))?.1);
+            return Ok(stored
+                .with_context(|| format!("the plan of short run {seed} is missing"))?
+                .1);
         }
         Ok(self.campaign.goal.plan(runner, *seed)?)
     }
@@ -319,7 +345,11 @@ impl<'a> Judge<'a> {
             _ => anyhow::bail!("seed {} no longer shows {symptom}", failing.0),
         };
         let ignored = self.campaign.goal.ignore.iter().find(|ignored| ignored.matches(symptom));
-        let reproduced = self.report.rechecks.iter().find(|recheck| recheck.reproduced_as.as_ref() == Some(symptom));
+        let reproduced = self
+            .report
+            .rechecks
+            .iter()
+            .find(|recheck| recheck.reproduced_as.as_ref() == Some(symptom));
         let known_as = ignored.map(|ignored| &ignored.id).or(reproduced.map(|recheck| &recheck.id));
         Ok(Finding {
             id: known_as.cloned().map_or_else(|| self.unused_name(symptom), Ok)?,

@@ -3,6 +3,7 @@
 //! The bug's own plan decides. If that shows it on the base, it is an old bug, and hides no look-alike from
 //! the comparison. If it shows it only on the change, the user has knowingly accepted a new bug.
 
+use crate::show::note;
 use anyhow::Result;
 use reprise_campaign::{Goal, IgnoredFinding, State, StoredFinding};
 use reprise_driver::runner::{BuildId, Run};
@@ -27,6 +28,14 @@ pub fn known_bugs(
             Some(declared) => of_declaration(declared, change)?,
             None => of_finding(ignored, &history, (change, base))?,
         };
+        if on_base == Some(None) && ignored.bug.is_only_words(failure_type) {
+            note(format_args!(
+                "note: {} excuses nothing, since it needs no fault and has no probe; to accept every bug \
+                 with its symptom, add `report.ignore = [{}]` to the profile",
+                ignored.id,
+                ignored.profile_entry()
+            ));
+        }
         known.extend(on_base.map(|on_base| Known { bug: ignored.bug.clone(), on_base }));
     }
     Ok(known)
@@ -59,16 +68,24 @@ fn of_finding(
     (change, base): (Change<'_>, &BuildId),
 ) -> Result<Option<Option<Plan>>> {
     let first = history.iter().rev().min_by_key(|stored| stored.finding.ignored);
-    let there = history.iter().rev().filter(|stored| first.is_some_and(|first| first.build_id == stored.build_id));
-    let Some(meant) = there.min_by_key(|stored| (stored.finding.ignored, !stored.finding.shrunk)) else {
+    let there = history
+        .iter()
+        .rev()
+        .filter(|stored| first.is_some_and(|first| first.build_id == stored.build_id));
+    let Some(meant) = there.min_by_key(|stored| (stored.finding.ignored, !stored.finding.shrunk))
+    else {
         return Ok(None);
     };
     let plan = &meant.finding.plan;
-    let is_its = |run: &Run| run.failure.iter().any(|failure| ignored.matches(&FailureType::of(failure)));
-    let on_base = change.show_on_base(plan, |catalog, run| is_its(run) && ignored.bug.has_probes_in(catalog, run))?;
+    let is_its =
+        |run: &Run| run.failure.iter().any(|failure| ignored.matches(&FailureType::of(failure)));
+    let on_base = change.show_on_base(plan, |catalog, run| {
+        is_its(run) && ignored.bug.has_probes_in(catalog, run)
+    })?;
     if on_base.is_some() {
         return Ok(Some(on_base));
     }
-    let was_on_base = history.iter().any(|stored| stored.build_id == *base && !stored.finding.ignored);
+    let was_on_base =
+        history.iter().any(|stored| stored.build_id == *base && !stored.finding.ignored);
     Ok((!was_on_base && reproduce(change.head, plan, is_its)?.is_some()).then_some(None))
 }

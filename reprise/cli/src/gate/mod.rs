@@ -23,7 +23,7 @@ use reprise_campaign::{
     Batch, CampaignId, CampaignStatus, Finding, GateTerms, Goal, Report, State,
 };
 use reprise_driver::runner::{Build, BuildId, Runner};
-use reprise_driver::triage::{Allowance, Change, FailureType, Oracle, TriageError};
+use reprise_driver::triage::{Allowance, Change, FailureType, Oracle};
 use reprise_farm::Loan;
 use reprise_plan::{Catalog, FailureKind, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,8 +33,9 @@ use std::time::Duration;
 /// Unless the user gives a total budget, comparing may cost so many times what the search did, or the next.
 const COMPARING_PER_SEARCH: u32 = 5;
 const COMPARING_MIN: Duration = Duration::from_secs(3_600);
-/// The base's common violations are looked for with at most this part of a total budget.
+/// The base's common violations are looked for with at most this part of the search's budget, or the next.
 const PREPARING_PER_BUDGET: u32 = 4;
+const PREPARING_MIN: Duration = Duration::from_secs(5);
 
 /// The options that go with `--base`.
 #[derive(clap::Args)]
@@ -63,7 +64,9 @@ pub fn prepare(
     [base, head]: [&Build; 2],
     (options, jobs): (&Options, Jobs),
 ) -> Result<Duration> {
-    let budget = options.total_budget.map(|total| total / PREPARING_PER_BUDGET);
+    let in_time = goal.time_limit.map(|time| time.saturating_mul(jobs.count() as u32));
+    let budget = [goal.budget, in_time].into_iter().flatten().min();
+    let budget = budget.map(|budget| (budget / PREPARING_PER_BUDGET).max(PREPARING_MIN));
     let allowance = Allowance::new(budget, interrupted()?);
     let triage = Triage::begin("Running", "the base".into(), jobs, allowance);
     let oracles = [triage.oracle(base)?, triage.oracle(head)?];
@@ -86,10 +89,7 @@ pub fn prepare(
     let mut runner = Runner::new(head);
     let seeds = goal.seeds.numbers().start..u64::MAX;
     let plans = seeds.map_while(|seed| goal.plan(&mut runner, Seed(seed)).ok());
-    let mut symptoms = match change.common_violations(plans) {
-        Err(TriageError::Stopped) => BTreeSet::new(),
-        found => found.context("--base: cannot run the base")?,
-    };
+    let mut symptoms = change.common_violations(plans).context("--base: cannot run the base")?;
     // A standing hunt or an earlier gate may have met rarer ones.
     for stored in state.latest_findings()? {
         let is_of_base = stored.build_id == *base.id() || stored.finding.is_inherited();
@@ -97,14 +97,19 @@ pub fn prepare(
             symptoms.insert(stored.finding.failure_type);
         }
     }
-    let has_property = |catalog: &Catalog, name: &String| catalog.properties.iter().any(|(own, _)| own == name);
+    let has_property =
+        |catalog: &Catalog, name: &String| catalog.properties.iter().any(|(own, _)| own == name);
     let can_occur = |symptom: &&FailureType| {
         symptom.kind == FailureKind::Violation
-            && (has_property(&of_head, &symptom.property) || !has_property(&of_base, &symptom.property))
+            && (has_property(&of_head, &symptom.property)
+                || !has_property(&of_base, &symptom.property))
     };
     let terms = GateTerms {
         symptoms: symptoms.iter().filter(can_occur).cloned().collect(),
-        lost_checks: lost_checks.into_iter().filter(|name| !options.removed.contains(name)).collect(),
+        lost_checks: lost_checks
+            .into_iter()
+            .filter(|name| !options.removed.contains(name))
+            .collect(),
         stops_at_first: goal.first,
         ..options.terms()
     };
@@ -186,7 +191,8 @@ fn earlier_builds(
     report: &Report,
 ) -> Result<BTreeMap<BuildId, Option<BTreeSet<FailureType>>>> {
     let findings = Vec::from_iter(report.findings.iter().map(|stored| &stored.finding));
-    let is_look_alike = |finding: &Finding| finding.seeds == 0 && !finding.told_apart_from().is_empty();
+    let is_look_alike =
+        |finding: &Finding| finding.seeds == 0 && !finding.told_apart_from().is_empty();
     let mut counting = findings.iter().filter(|finding| finding.counts());
     if !counting.clone().all(|finding| is_look_alike(finding)) {
         return Ok(BTreeMap::new());

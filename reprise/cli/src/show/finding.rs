@@ -6,9 +6,9 @@ use console::style;
 use reprise_campaign::{Finding, Label, Recheck, Report, State, StoredFinding};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{Attribution, FailureType, Receipt};
-use std::path::PathBuf;
 use reprise_plan::{Failure, FailureKind};
 use serde_json::{Value, json};
+use std::path::PathBuf;
 
 /// What went wrong, in a few words.
 pub fn headline(failure: &Failure) -> String {
@@ -52,7 +52,13 @@ pub fn finding_text(
     let mut text = format!("{}  {labelled}{ignored}  {what}\n", style(id).bold());
     text += &paragraph(&finding.failure.summary);
     text.extend(finding.set_apart.as_deref().map(paragraph));
-    text.extend(finding.attribution.as_ref().map(|it| paragraph(&it.to_string())));
+    text.extend(
+        finding
+            .attribution
+            .iter()
+            .filter(|it| it.receipts.is_empty())
+            .map(|it| paragraph(&it.to_string())),
+    );
     for (Receipt { bug, failures, .. }, plan, base) in receipts(state, stored) {
         let failures = counted(*failures as u64, "failure");
         text += &paragraph(&match bug {
@@ -78,7 +84,7 @@ pub fn finding_text(
         (true, false) => format!("shrunk from {before} to {after}, but shrinking stopped early"),
         (false, _) => format!("has {before}, and was not shrunk"),
     };
-    let doubt = if finding.replayed || finding.ignored { "" } else { "; it may not replay" };
+    let doubt = if finding.replayed || !finding.counts() { "" } else { "; it may not replay" };
     text += &paragraph(&format!("{seeds}; seed {seed} {shrunk}{doubt}"));
     text += &format!("  {}\n", style(quoted(&stored.plan_file)).dim());
 
@@ -100,7 +106,10 @@ pub fn finding_text(
 }
 
 /// The runs of the base that answer for a finding's failures, each with the file of its plan, and that build.
-fn receipts<'a>(state: &State, stored: &'a StoredFinding) -> Vec<(&'a Receipt, PathBuf, &'a BuildId)> {
+fn receipts<'a>(
+    state: &State,
+    stored: &'a StoredFinding,
+) -> Vec<(&'a Receipt, PathBuf, &'a BuildId)> {
     let Some(Attribution { receipts, base: Some(base), .. }) = &stored.finding.attribution else {
         return Vec::new();
     };

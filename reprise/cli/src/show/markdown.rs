@@ -59,7 +59,8 @@ fn table(title: &str, findings: &[&Finding]) -> String {
         "\n### {title}\n\n| Finding | Origin | What fails | Faults | Failures |\n|---|---|---|---|--:|\n"
     );
     for Finding { id, attribution, failure, plan, seeds, .. } in findings {
-        let origin = attribution.as_ref().map_or(String::new(), |it| format!("**{}**: {it}", it.origin));
+        let origin =
+            attribution.as_ref().map_or(String::new(), |it| format!("**{}**: {it}", it.origin));
         let kinds = Vec::from_iter(plan.faults.iter().map(|it| it.action.kind().name()));
         let [what, summary, faults] =
             [&headline(failure), &failure.summary, &kinds.join(", ")].map(|it| literal(it));

@@ -177,7 +177,10 @@ fn overview(state: &State, Report { campaign, totals, coverage, findings, .. }: 
         names.insert(&declared.name);
         if findings.iter().any(|it| it.finding.id == declared.id) {
             let Declaration { id, name, reason, .. } = declared;
-            met.insert((format!("{id} is declared as {name}: {reason}"), filter_of(&campaign.goal, id)));
+            met.insert((
+                format!("{id} is declared as {name}: {reason}"),
+                filter_of(&campaign.goal, id),
+            ));
         }
     }
     if !names.is_empty() {

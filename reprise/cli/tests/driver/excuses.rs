@@ -34,14 +34,15 @@ fn declaring_an_old_bug_does_not_excuse_its_twin_though_that_is_met_first() {
     assert_eq!(passed["findings"][0]["excuse"], "inherited");
 }
 
-/// A declaration has no build of its own that lacks the twin.
+/// No run tells the twin from the declared bug, and a declaration has no build of its own that lacks it.
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_declaration_excuses_no_twin() {
+fn a_perfect_twin_of_a_declared_bug_is_on_record_and_fails_the_hunt_once_that_is_fixed() {
     let workdir = Workdir::new();
     let head = workdir.plant("head", &[OLD, TWIN, DECLARED]);
-    let hunt = workdir.run(&format!("hunt {head} {} -j1", one_of(&workdir, 5000..9000)));
-    assert!(!hunt.succeeded(), "the hunt passed");
+    let passed = workdir.json(0, &format!("hunt {head} {} -j1", one_of(&workdir, 5000..9000)));
+    assert!(text(&passed["findings"][0]["known_by"]).contains("leader.handed_out"));
+    let fixed = workdir.plant("fixed", &[TWIN, DECLARED]);
+    workdir.json(1, &format!("hunt {fixed} {} -j1", one_of(&workdir, 9000..10_000)));
 }
 
 #[test]
@@ -55,7 +56,7 @@ fn a_change_may_declare_a_bug_that_it_exposes() {
 }
 
 #[test]
-fn a_twin_that_the_gate_has_found_counts_until_it_is_fixed_or_ignored_itself() {
+fn a_twin_that_the_gate_has_found_counts_until_it_is_fixed() {
     let workdir = Workdir::new();
     let base = workdir.plant("base", &[OLD, DECLARED]);
     let head = workdir.plant("head", &[OLD, TWIN, DECLARED]);
@@ -65,10 +66,20 @@ fn a_twin_that_the_gate_has_found_counts_until_it_is_fixed_or_ignored_itself() {
         let again = workdir.json(1, &format!("hunt {head} {quiet} -j1 {options}"));
         assert_eq!(again["findings"][0]["id"], twin);
     }
-    for options in ["--base ./base", ""] {
-        workdir.json(0, &format!("hunt {head} --seeds 0..20 -j1 --ignore {twin} {options}"));
-    }
     workdir.json(0, &format!("hunt {base} --seeds 0..20 -j1"));
+}
+
+#[test]
+fn a_twin_that_the_gate_has_found_can_be_ignored_by_its_own_name() {
+    let workdir = Workdir::new();
+    workdir.plant_after_restart("base", &[OLD]);
+    let head = workdir.plant_after_restart("head", &[OLD, TWIN]);
+    let hunt = format!("hunt {head} --seeds 0..20 -j1");
+    let gate = workdir.json(1, &format!("{hunt} --base ./base"));
+    let twin = text(&gate["findings"][0]["id"]);
+    for options in ["--base ./base", ""] {
+        workdir.json(0, &format!("{hunt} --ignore {twin} {options}"));
+    }
 }
 
 /// A bug like `OLD` that fails one in so many runs of these lots.
@@ -85,12 +96,15 @@ fn a_twin_that_is_gone_fails_no_hunt_though_the_old_bug_fails_some_of_its_plans(
     };
     let base = hunt("base", 3, "# no twin");
     let gate = workdir.json(1, &format!("{} --base ./base", hunt("head", 3, TWIN)));
-    for one_in in [2, 4, 5] {
+    for one_in in [4, 5, 7] {
         workdir.json(0, &hunt("fixed", one_in, "# no twin"));
         let edited = workdir.json(1, &hunt("edited", one_in, TWIN));
         assert_eq!(edited["findings"][0]["id"], gate["findings"][0]["id"]);
     }
     workdir.json(0, &base);
+    // Near the twin's plan this build's old bug is four times as likely, which a twin would explain as well.
+    let likelier = workdir.run(&format!("{} --json", hunt("likelier", 2, "# no twin")));
+    assert_ne!(likelier.json(likelier.status())["findings"][0]["origin"], "introduced");
 }
 
 /// Hunts a build with these bugs, and gives the options of a gate that ignores what that finds.
@@ -124,14 +138,17 @@ fn an_ignored_finding_whose_plan_is_refused_excuses_its_own_failures_but_not_its
 
 #[test]
 fn running_a_failed_gate_again_does_not_accept_the_bug() {
-    let (workdir, always) = (Workdir::new(), stale("0..10000", 1));
-    let gate = gate_ignoring(&workdir, &[&always], "--seeds 0..60");
-    workdir.plant("base", &[&stale("0..10000", 12)]);
-    let gate = format!("hunt {} {gate}", workdir.plant("first", &[&always]));
-    for hunt in [&gate, &gate, gate.split(" --ignore").next().unwrap()] {
-        assert_eq!(workdir.json(1, hunt)["findings"][0]["origin"], "introduced");
-    }
-    workdir.json(0, &gate);
+    let workdir = Workdir::new();
+    let hunt = format!(
+        "hunt {} --seeds 0..20 -j2",
+        workdir.plant_after_restart("head", &[&stale("0..10000", 1)])
+    );
+    let first = workdir.json(1, &hunt)["findings"][0]["id"].take();
+    workdir.plant_after_restart("base", &[&stale("0..10000", 12)]);
+    let gate = format!("{hunt} --base ./base --ignore {}", text(&first));
+    let blamed = [(); 2].map(|()| workdir.json(1, &gate)["findings"][0].take());
+    assert!(blamed.iter().all(|finding| finding["comparison"]["doubt"] == "base_fails_too"));
+    workdir.json(0, &format!("{gate} --ignore {}", text(&blamed[1]["id"])));
 }
 
 #[test]

@@ -14,6 +14,21 @@ fn origins(hunt: &Value) -> Vec<&str> {
     list(&hunt["findings"]).iter().map(|it| text(&it["origin"])).collect()
 }
 
+/// Each failure of an inherited finding has a receipt, whose plan fails so on the base.
+fn assert_receipts_replay(workdir: &Workdir, hunt: &Value) {
+    for finding in list(&hunt["findings"]) {
+        let receipts = list(&finding["receipts"]);
+        let excused: u64 = receipts.iter().map(|receipt| number(&receipt["failures"])).sum();
+        assert!(excused >= number(&finding["seeds"]).max(1), "{finding:#}");
+        for receipt in receipts {
+            assert_eq!(receipt["build_id"], hunt["base_build_id"]);
+            let replay =
+                format!("replay {} --build {}", text(&receipt["plan"]), text(&receipt["build_id"]));
+            assert!(workdir.run(&replay).text(1).contains(text(&finding["symptom"])));
+        }
+    }
+}
+
 /// The hunt of a build with these bugs, against a base that has [`OLD`].
 fn gate(workdir: &Workdir, bugs: &[&str]) -> String {
     workdir.plant("base", &[OLD]);
@@ -27,9 +42,9 @@ fn an_inherited_bug_is_listed_apart_and_does_not_end_a_search_for_the_first() {
     let hunt = gate(&workdir, &[OLD, "# draws a spare setting"]);
     let passed = workdir.json(0, &format!("{hunt} --first --markdown pr.md --junit pr.xml"));
     assert_eq!((origins(&passed), number(&passed["seeds_checked"])), (vec!["inherited"], 60));
-    assert_eq!(passed["findings"][0]["shrunk"], true);
+    assert_receipts_replay(&workdir, &passed);
     assert_eq!(workdir.json(0, "report")["findings"], passed["findings"]);
-    assert_eq!(workdir.json(0, "report hunt-1")["verdict"], "incomplete");
+    assert_eq!(passed["campaign"], "hunt-1");
 
     let summary = workdir.read("pr.md");
     assert!(summary.contains("reprise: passed") && summary.contains("**inherited**"), "{summary}");
@@ -60,20 +75,64 @@ fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
 #[test]
 fn a_new_bug_is_found_among_the_short_runs_of_an_old_one() {
     let workdir = Workdir::new();
-    let guided = |bugs| gate(&workdir, bugs).replace("--seeds 0..60", "--guided --budget 2");
-    workdir.json(0, &guided(&[OLD]));
+    let guided = |bugs| gate(&workdir, bugs).replace("--seeds 0..60", "--runs 900");
+    let passed = workdir.json(0, &guided(&[OLD]));
+    // None is only counted, however many there are.
+    assert!(number(&passed["guided_failed"]) > 256 && passed["guided_failures_ignored"] == 0);
+    assert_receipts_replay(&workdir, &passed);
     let failed = workdir.json(1, &guided(&[OLD, &OLD.replace("0..5000", "5000..8000")]));
     assert_eq!(origins(&failed)[0], "introduced");
 }
 
 #[test]
-fn a_pass_rests_on_a_whole_search_though_an_old_bug_cut_the_first_short() {
+fn what_the_total_budget_leaves_unjudged_is_undecided() {
     let workdir = Workdir::new();
-    let hunt = gate(&workdir, &[OLD]).replace("--seeds 0..60", "--guided --budget 1");
-    assert_ne!(workdir.json(0, &hunt)["campaign"], "hunt-1");
-    let state = reprise_campaign::State::open(&workdir.path(".reprise")).unwrap();
-    for round in state.campaigns().unwrap() {
-        assert_eq!(round.goal.budget, Some(std::time::Duration::from_secs(1)));
+    let seed = (0..).find(|&seed| workdir.lot(seed) < 5_000).unwrap();
+    let hunt =
+        gate(&workdir, &[OLD, "# edited"]).replace("0..60", &format!("{seed}..{}", seed + 1));
+    let short = workdir.json(1, &format!("{hunt} --total-budget 0.000001"));
+    assert_eq!(origins(&short), ["undecided"]);
+    assert_eq!(short["findings"][0]["comparison"]["doubt"], "unfinished");
+    workdir.json(0, &format!("{hunt} --total-budget 1000"));
+}
+
+#[test]
+fn a_gate_that_was_stopped_blames_nothing_and_can_be_resumed() {
+    let workdir = Workdir::new();
+    let hunt = gate(&workdir, &[OLD, "# edited"]);
+    workdir.json(0, &hunt);
+    std::fs::remove_file(workdir.path(".reprise/campaigns/hunt-1/rounds")).unwrap();
+    assert_eq!(workdir.json(0, "report")["verdict"], "incomplete");
+    assert_eq!(origins(&workdir.json(0, "hunt --resume hunt-1 -j1")), ["inherited"]);
+}
+
+#[test]
+fn a_new_bug_is_found_behind_an_old_one_that_is_too_rare_to_be_met_beforehand() {
+    let workdir = Workdir::new();
+    let lots = format!("{}..{}", workdir.lot(40), workdir.lot(40) + 1);
+    let [old, new] =
+        ["fresh_reads/stale/Old.", "liveness/stuck/New."].map(|bug| format!("{lots}/1/{bug}"));
+    let hunt = gate(&workdir, &[&old, &new]);
+    workdir.plant("base", &[&old]);
+    let failed = workdir.json(1, &hunt);
+    assert_eq!(origins(&failed), ["introduced", "inherited"]);
+    assert_eq!(failed["findings"][0]["symptom"], "stuck");
+}
+
+#[test]
+fn a_check_that_only_the_base_has_is_undecided_until_it_is_named_as_removed() {
+    for (check, edited) in
+        [(&b"lottery.ready"[..], &b"pottery.ready"[..]), (b"!asserts", b"lot >= 0")]
+    {
+        let workdir = Workdir::new();
+        let hunt = gate(&workdir, &[]).replace("0..60", "0..2");
+        let mut executable = std::fs::read(workdir.path("head")).unwrap();
+        while let Some(start) = executable.windows(check.len()).position(|bytes| bytes == check) {
+            executable[start..][..check.len()].copy_from_slice(edited);
+        }
+        std::fs::write(workdir.path("head"), executable).unwrap();
+        assert!(text(&workdir.json(2, &hunt)["shortfall"]).contains("`lottery.ready`"));
+        workdir.json(0, &format!("{hunt} --removed lottery.ready"));
     }
 }
 

@@ -35,9 +35,6 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
             let hunt = hunt.replace("-j2", "-j1");
             let alone = workdir.json(0, &hunt);
             assert!(number(&alone["ignored_alike"]) > 0);
-            // Short runs can also reach the late copy by `buggify!` alone, which leaves a doubt.
-            let may_doubt = known == LATE_COPY && search.contains("--guided");
-            assert!(may_doubt || alone["ignored_undecided"] == 0);
 
             workdir.profile("bugs.toml", &[known, other]);
             let both = workdir.json(1, &hunt);
@@ -77,101 +74,121 @@ fn a_rare_bug_is_found_although_the_ignored_one_fails_most_seeds() {
 }
 
 #[test]
-fn other_words_are_another_bug_and_a_hunt_says_when_it_had_only_words_to_go_by() {
+fn other_words_are_another_bug_and_words_alone_are_no_receipt() {
     let workdir = Workdir::new();
     let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
     let other = "5000..10000/1/fresh_reads/stale/Recovery skipped one segment.";
-    let hunt = format!("hunt {} --seeds 0..20 -j2", workdir.plant("one", &[known]));
-    let hunt = format!("{hunt} --ignore {}", text(&workdir.json(1, &hunt)["findings"][0]["id"]));
-    let alone = workdir.json(0, &format!("{hunt} --junit report.xml"));
+    let plain = format!("hunt {} --seeds 0..20 -j2", workdir.plant("one", &[known]));
+    let hunt = format!("{plain} --ignore {}", text(&workdir.json(1, &plain)["findings"][0]["id"]));
+    let alone = workdir.json(2, &format!("{hunt} --junit report.xml"));
     assert!(number(&alone["ignored_undecided"]) >= number(&alone["seeds_failed"]));
-    for report in [workdir.run("report").text(0), workdir.read("report.xml")] {
-        assert!(report.contains("may be of another bug"), "{report}");
-    }
+    assert!(workdir.read("report.xml").contains("is undecided"));
 
     workdir.plant("two", &[known, other]);
     let both = workdir.json(1, &hunt.replace("./one", "./two"));
     assert_eq!(both["findings"][0]["summary"], "Recovery skipped one segment.");
     assert_eq!(both["seeds_ignored"], alone["seeds_failed"]);
     assert_eq!(number(&both["findings"][0]["seeds"]), 20 - number(&alone["seeds_failed"]));
+
+    let line = text(&alone["shortfall"]).split('`').find(|part| part.starts_with("report.ignore"));
+    workdir.write("lots.toml", &format!("{}\n{}", workdir.read("lots.toml"), line.unwrap()));
+    workdir.json(0, &plain);
 }
 
 #[test]
 fn a_later_bug_that_looks_just_like_the_ignored_one_is_a_finding_until_it_is_gone() {
-    for needs in ["# no fault", "# after a restart"] {
-        let workdir = Workdir::new();
-        let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
-        let hunt = |name, more| {
-            let build = workdir.plant(name, &[needs, known, more]);
-            let crashes = "faults.crash = { percent = 100, every = '300ms', lasts = '50ms' }";
-            workdir.write("lots.toml", &format!("{}\n{crashes}", workdir.read("lots.toml")));
-            format!("hunt {build} --seeds 0..9 -j2")
-        };
-        let id = workdir.json(1, &hunt("one", "# alone"))["findings"][0]["id"].take();
-        let ignoring = |name, more| format!("{} --ignore {}", hunt(name, more), text(&id));
-        workdir.json(0, &ignoring("edited", "# alone"));
+    let workdir = Workdir::new();
+    let known = "0..5000/1/fresh_reads/stale/A cached reply was trusted.";
+    let hunt = |name, more| {
+        format!("hunt {} --seeds 0..9 -j2", workdir.plant_after_restart(name, &[known, more]))
+    };
+    let id = workdir.json(1, &hunt("one", "# alone"))["findings"][0]["id"].take();
+    let ignoring = |name, more| format!("{} --ignore {}", hunt(name, more), text(&id));
+    workdir.json(0, &ignoring("edited", "# alone"));
 
-        let other = known.replace("0..5000", "5000..10000");
-        let both = ignoring("two", &other);
-        let twin = workdir.json(1, &both)["findings"][0].take();
-        workdir.json(0, &format!("replay {} --build ./one", text(&twin["plan"])));
-        assert_eq!(workdir.json(0, "report")["verdict"], "failed");
-        assert_eq!(workdir.json(1, &both)["findings"][0]["id"], twin["id"]);
-        workdir.json(0, &format!("{} --ignore {}", ignoring("three", &other), text(&twin["id"])));
-        workdir.json(0, &ignoring("fixed", "# alone"));
-    }
+    let other = known.replace("0..5000", "5000..10000");
+    let both = ignoring("two", &other);
+    let twin = workdir.json(1, &both)["findings"][0].take();
+    assert!(twin["origin"] == "undecided" && twin["comparison"]["doubt"] == "no_base", "{twin:#}");
+    workdir.json(0, &format!("replay {} --build ./one", text(&twin["plan"])));
+    assert_eq!(workdir.json(0, "report")["verdict"], "failed");
+    assert_eq!(workdir.json(1, &both)["findings"][0]["id"], twin["id"]);
+    workdir.json(0, &format!("{} --ignore {}", ignoring("three", &other), text(&twin["id"])));
+    workdir.json(0, &ignoring("fixed", "# alone"));
 }
 
+/// No run tells the two apart, and no build has only the first.
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_ignoring_a_bug_hides_no_twin_that_its_first_build_has_too() {
+fn a_perfect_twin_in_the_first_build_prevents_fixed_and_shows_once_the_ignored_bug_is_gone() {
     let workdir = Workdir::new();
     let lots = [0, 1].map(|seed| workdir.lot(seed));
     let [known, other] = lots.map(|it| format!("{it}..{}/1/fresh_reads/stale/It is old.", it + 1));
-    let hunt = format!("hunt {} -j2 --seeds", workdir.plant("both", &[&known, &other]));
+    let hunt =
+        format!("hunt {} -j2 --seeds", workdir.plant_after_restart("both", &[&known, &other]));
     let id = workdir.json(1, &format!("{hunt} 0..1"))["findings"][0]["id"].take();
-    let both = workdir.run(&format!("{hunt} 1..2 --ignore {}", text(&id)));
-    assert!(!both.succeeded(), "the hunt passed");
+    let both = workdir.json(0, &format!("{hunt} 1..2 --ignore {}", text(&id)));
+    assert_eq!(both["findings"][0]["known_by"], "its wording; a restart");
+
+    let fixed = workdir.plant_after_restart("fixed", &[&other]);
+    workdir.json(1, &format!("verify {} --build ./fixed --seeds 0 -j2", text(&id)));
+    workdir.json(1, &format!("hunt {fixed} -j2 --seeds 2..3"));
 }
 
 #[test]
-fn a_hunt_warns_of_an_ignored_failure_that_the_first_build_cannot_run() {
+fn an_ignored_failure_that_cannot_be_compared_with_the_first_build_is_no_pass() {
     let workdir = Workdir::new();
     let [accepted, refused] =
         [false, true].map(|is| (0..).find(|&it| (workdir.lot(it) % 10 == 3) == is).unwrap());
     let hunt = |name, rule, seed| {
-        let build = workdir.plant(name, &[rule, "0..10000/1/fresh_reads/stale/It is old."]);
+        let build =
+            workdir.plant_after_restart(name, &[rule, "0..10000/1/fresh_reads/stale/It is old."]);
         format!("hunt {build} -j2 --no-shrink --seeds {seed}..{}", seed + 1)
     };
     let found =
         workdir.json(1, &hunt("first", "# refuses short runs of every tenth lot", accepted));
-    let (later, id) = (hunt("later", "# runs all", refused), text(&found["findings"][0]["id"]));
-    let errors = workdir.run(&format!("{later} --ignore {id}")).errors();
-    assert!(errors.contains(&format!("{id} may hide another bug")), "{errors}");
+    let later = |seed| {
+        format!(
+            "{} --ignore {}",
+            hunt("later", "# runs all", seed),
+            text(&found["findings"][0]["id"])
+        )
+    };
+    workdir.json(0, &later(accepted));
+    let first = workdir.path(&format!(".reprise/builds/{}", text(&found["build_id"])));
+    std::fs::rename(&first, workdir.path("kept")).unwrap();
+    assert!(text(&workdir.json(2, &later(accepted))["shortfall"]).contains("not been compared"));
+    std::fs::rename(workdir.path("kept"), &first).unwrap();
+    assert_eq!(workdir.json(1, &later(refused))["findings"][0]["origin"], "undecided");
 }
 
 /// A common twin of the rare bug would give the very same runs.
 #[test]
-#[should_panic(expected = "the hunt failed")]
-fn known_issue_an_ignored_bug_that_becomes_far_likelier_stays_ignored() {
+fn an_ignored_bug_that_becomes_far_likelier_is_undecided() {
     let workdir = Workdir::new();
     let hunt = |name, one_in| {
         let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
-        format!("hunt {} -j2 --seeds", workdir.plant(name, &[&bug]))
+        format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
     };
-    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 50)))["findings"][0]["id"].take();
-    let later = workdir.run(&format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    assert_ne!(later.status(), 1, "the hunt failed");
+    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 20)))["findings"][0]["id"].take();
+    let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
+    assert_eq!(later["findings"][0]["origin"], "undecided");
 }
 
 #[test]
-fn a_bug_that_several_families_of_fault_reach_is_ignored_whole() {
+fn a_bug_that_several_families_of_fault_reach_is_listed_for_each_and_passes_once_all_are_ignored() {
     let workdir = Workdir::new();
     workdir.profile("bug.toml", &["bug_no_resend"]);
-    let hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..200 -j2";
-    let id = workdir.json(1, hunt)["findings"][0]["id"].take();
-    let past = workdir.json(0, &format!("{hunt} --ignore {}", text(&id)));
-    assert!(number(&past["ignored_alike"]) > 50, "{past:#}");
+    let mut hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..200 -j2".to_string();
+    let mut answer = workdir.json(1, &hunt);
+    // The families are restarts, stalls, network faults and `buggify!` sites.
+    for _ in 0..4 {
+        if answer["verdict"] == "failed" {
+            hunt += &format!(" --ignore {}", text(&answer["findings"][0]["id"]));
+            let reply = workdir.run(&format!("{hunt} --json"));
+            answer = reply.json(reply.status());
+        }
+    }
+    assert!(answer["verdict"] == "passed" && number(&answer["ignored_alike"]) > 50, "{answer:#}");
 }
 
 /// Plants a build in which every restart gives a stale peek, in the late copy's own words.

@@ -767,10 +767,8 @@ fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
     }
 }
 
-/// A twin that is only rarer would give the same runs.
 #[test]
-#[should_panic(expected = "the twin is gone")]
-fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
+fn an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
     let workdir = Workdir::new();
     let hunt = |name, one_in| {
         let bugs = [("0..5000", 1), ("5000..10000", one_in)]
@@ -787,5 +785,5 @@ fn known_issue_an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
     let plan = workdir.read(text(&rare["findings"][0]["plan"])).replace('\'', "''");
     let edit = format!("json_set(finding, '$.plan', json('{plan}'))");
     edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
-    assert_ne!(workdir.run(&later).status(), 1, "the twin is gone");
+    workdir.json(0, &later);
 }

@@ -18,7 +18,7 @@ fn a_hunt_that_reproduces_a_known_bug_fails_unless_it_was_told_to_leave_that_out
     let workdir = Workdir::new();
     let lot = workdir.lot(0);
     let bug = format!("{lot}..{}/1/fresh_reads/stale/An old answer.", lot + 1);
-    let [old, new] = ["old", "new"].map(|name| workdir.plant(name, &[&bug]));
+    let [old, new] = ["old", "new"].map(|name| workdir.plant_after_restart(name, &[&bug]));
     let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
     let id = text(&found["findings"][0]["id"]);
 
@@ -99,13 +99,16 @@ fn a_hunt_whose_every_run_ends_at_an_ignored_failure_does_not_pass() {
         let hunt = format!("hunt {} --no-shrink -j1", workdir.plant("build", &[bug]));
         let found = workdir.json(1, &format!("{hunt} --seeds 0..20"));
         let hunt = format!("{hunt} --ignore {}", text(&found["findings"][0]["id"]));
-        workdir.json(0, &format!("{hunt} --seeds 0..20"));
+        // A panic is known by its place. An assertion that fails with no fault has only its words.
+        let some = workdir
+            .json(if bug.contains("panic") { 0 } else { 2 }, &format!("{hunt} --seeds 0..20"));
+        assert!(some["shortfall"].is_null() || text(&some["shortfall"]).contains("is undecided"));
 
         workdir.write("lots.toml", "duration = \"1s\"\nsettings.lot = 2");
         for mode in ["--blind", "--guided"] {
             let nothing =
                 workdir.json(2, &format!("{hunt} --seeds 0..1 {mode} --junit report.xml"));
-            assert!(text(&nothing["shortfall"]).contains("ignored"), "{nothing:#}");
+            assert!(text(&nothing["shortfall"]).contains("tested little"), "{nothing:#}");
             assert_eq!(junit(&workdir), (vec!["error".into()], 0));
         }
     }
@@ -136,7 +139,10 @@ fn short_runs_do_not_pass_a_hunt_whose_seeds_all_end_at_an_ignored_panic() {
 fn a_run_is_counted_under_each_ignored_symptom_that_it_shows() {
     let workdir = Workdir::new();
     let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..5000/1/fresh_reads/made up/Invented."];
-    let hunt = format!("hunt {} --seeds 0..20 --no-shrink -j2", workdir.plant("both", &bugs));
+    let hunt = format!(
+        "hunt {} --seeds 0..20 --no-shrink -j2",
+        workdir.plant_after_restart("both", &bugs)
+    );
     let first = &workdir.json(1, &hunt)["findings"][0];
     let hunt = format!("{hunt} --ignore {}", text(&first["id"]));
     let second = &workdir.json(1, &hunt)["findings"][0];

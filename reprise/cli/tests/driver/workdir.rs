@@ -69,6 +69,15 @@ impl Workdir {
         format!("--build ./{name} --profile lots.toml")
     }
 
+    /// The same, but the bugs need a restart, which every run has. `--ignore` has only words to go by for a
+    /// bug that needs no fault.
+    pub fn plant_after_restart(&self, name: &str, bugs: &[&str]) -> String {
+        let options = self.plant(name, &[&["# after a restart"], bugs].concat());
+        let crashes = "faults.crash = { percent = 100, every = '300ms', lasts = '50ms' }";
+        self.write("restarts.toml", &format!("{}\n{crashes}", self.read("lots.toml")));
+        options.replace("lots.toml", "restarts.toml")
+    }
+
     /// The lot that a seed draws.
     pub fn lot(&self, seed: u64) -> u64 {
         let plan = self.json(0, &format!("plan {seed} {}", self.plant("lots", &[])));

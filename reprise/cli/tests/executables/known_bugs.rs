@@ -130,12 +130,15 @@ fn a_declaration_with_no_probe_needs_those_that_its_plan_always_reaches() {
     assert_eq!(run(&alone, 0, HUNT)["findings"][0]["declared_as"], "forgets");
 }
 
+/// The two bugs give the very same runs.
 #[test]
-#[should_panic(expected = "the hunt passed")]
-fn known_issue_a_declaration_excuses_a_twin_in_programs_that_have_no_probes() {
-    let hunt = with_a_twin("[]", "0.01");
-    hunt.write("node.sh", &hunt.read("node.sh").replace("say sometimes", ":"));
-    assert!(!crate::passes(&hunt), "the hunt passed");
+fn a_perfect_twin_in_programs_that_have_no_probes_shows_once_the_declared_bug_is_fixed() {
+    let workdir = with_a_twin("[]", "0.01");
+    let script = workdir.read("node.sh").replace("say sometimes", ":");
+    workdir.write("node.sh", &script);
+    assert_eq!(run(&workdir, 0, HUNT)["findings"][0]["known_by"], "its wording; a restart");
+    workdir.write("node.sh", &script.replace("say always", "[ $1 = 0 ] || say always"));
+    assert_eq!(run(&workdir, 1, HUNT)["findings"][0]["ignored"], false);
 }
 
 #[test]

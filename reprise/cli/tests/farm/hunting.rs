@@ -188,12 +188,14 @@ fn ignoring_a_fixed_local_finding_hides_no_new_bug_on_a_farm() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
     let lot = workdir.lot(0);
-    let old = workdir.plant("old", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
+    let old = workdir
+        .plant_after_restart("old", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
     let found = workdir.json(1, &format!("hunt {old} --seeds 0..1 -j1"));
     let ignore = format!("--seeds 0..2 --no-shrink --ignore {}", text(&found["findings"][0]["id"]));
 
     let lot = workdir.lot(1);
-    let new = workdir.plant("new", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
+    let new = workdir
+        .plant_after_restart("new", &[&format!("{lot}..{}/1/fresh_reads/stale/Old.", lot + 1)]);
     assert_eq!(cluster.json(1, &format!("hunt {new} {ignore}"))["seeds_ignored"], 0);
     assert_eq!(cluster.json(0, &format!("hunt {old} {ignore}"))["seeds_ignored"], 1);
 }
@@ -227,7 +229,10 @@ fn a_seed_is_listed_under_each_ignored_symptom_that_it_shows() {
     let cluster = Cluster::on_sqlite();
     let _worker = cluster.work("east");
     let bugs = ["0..10000/1/fresh_reads/stale/Old.", "0..5000/1/fresh_reads/made up/Invented."];
-    let hunt = format!("hunt {} --seeds 0..20 --no-shrink", cluster.workdir.plant("both", &bugs));
+    let hunt = format!(
+        "hunt {} --seeds 0..20 --no-shrink",
+        cluster.workdir.plant_after_restart("both", &bugs)
+    );
     let found = |summary: &Value| text(&summary["findings"][0]["id"]).to_owned();
     let hunt = format!("{hunt} --ignore {}", found(&cluster.json(1, &hunt)));
     let one = cluster.json(1, &hunt);

@@ -1,7 +1,7 @@
 //! Workers tell an ignored bug from another with its symptom, as a local hunt does.
 
 use crate::cluster::Cluster;
-use crate::workdir::{list, number, text};
+use crate::workdir::{list, number, text, wait_until};
 
 #[test]
 fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes() {
@@ -72,7 +72,8 @@ fn the_farm_keeps_what_a_gate_has_found_among_an_old_bugs_failures() {
 fn the_farm_keeps_a_later_twin_of_an_ignored_finding() {
     let cluster = Cluster::on_sqlite();
     let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
-    let hunt = |name, bugs| format!("hunt {} --seeds 0..9 -j1", workdir.plant(name, bugs));
+    let hunt =
+        |name, bugs| format!("hunt {} --seeds 0..9 -j1", workdir.plant_after_restart(name, bugs));
     let id = cluster.json(1, &hunt("first", &[OLD]))["findings"][0]["id"].take();
     let both = [OLD, &OLD.replace("0..5000", "5000..10000")];
     cluster.json(1, &format!("{} --ignore {} --state ci", hunt("later", &both), text(&id)));
@@ -85,7 +86,8 @@ fn a_resumed_hunt_finds_a_later_twin_of_an_ignored_finding() {
     for state in ["ci", "empty"] {
         let cluster = Cluster::on_sqlite();
         let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
-        let hunt = |name, bugs| format!("{} --seeds 0..9 -j1", workdir.plant(name, bugs));
+        let hunt =
+            |name, bugs| format!("{} --seeds 0..9 -j1", workdir.plant_after_restart(name, bugs));
         let first = cluster.json(1, &format!("hunt {}", hunt("first", &[OLD])));
         let both = [OLD, &OLD.replace("0..5000", "5000..10000")];
         let id = text(&first["findings"][0]["id"]);
@@ -93,6 +95,19 @@ fn a_resumed_hunt_finds_a_later_twin_of_an_ignored_finding() {
         cluster.json(1, &format!("hunt --resume -j1 --state {state}"));
         assert!(!is_listed_as_passed(&cluster), "{state}");
     }
+}
+
+#[test]
+fn a_detached_hunt_that_ignores_an_earlier_builds_finding_passes_only_once_it_is_compared() {
+    let cluster = Cluster::on_sqlite();
+    let (workdir, _worker) = (&cluster.workdir, cluster.work("east"));
+    let hunt = |name| format!("{} --seeds 0..9 -j1", workdir.plant_after_restart(name, &[OLD]));
+    let id = cluster.json(1, &format!("hunt {}", hunt("first")))["findings"][0]["id"].take();
+    cluster.detach(&format!("{} --ignore {}", hunt("later"), text(&id)));
+    wait_until(|| cluster.json(0, "report")["status"] == "finished");
+    assert!(cluster.json(0, "report")["verdict"] == "incomplete" && !is_listed_as_passed(&cluster));
+    cluster.json(0, "hunt --resume -j1");
+    assert!(is_listed_as_passed(&cluster));
 }
 
 #[test]

@@ -68,7 +68,8 @@ pub fn reproduce(
     for round in 0..=ROUNDS_MAX {
         let runs = run_until(oracle, &plans, RunMode::Once, |_, run| is_sought(run))?.runs;
         events += runs.iter().flatten().map(|run| run.events).sum::<u64>();
-        let mut witnesses = plans.into_iter().zip(runs).filter_map(|(plan, run)| Some(Witness { plan, run: run? }));
+        let mut witnesses =
+            plans.into_iter().zip(runs).filter_map(|(plan, run)| Some(Witness { plan, run: run? }));
         let found = witnesses.find(|witness| is_sought(&witness.run));
         if found.is_some() || events >= EVENTS_MAX {
             return Ok(found);

@@ -278,7 +278,7 @@ impl Sample {
         bug
     }
 
-    /// The probes that every failure reaches, less those that say little of the bug.
+    /// Of the probes that every failure reaches, those that the fewest passing runs do.
     fn signs(&self) -> BTreeSet<String> {
         let Some((usual, needs_no_fault)) = &self.faultless else { return BTreeSet::new() };
         if self.failing.len() < FAILING_MIN {
@@ -291,11 +291,9 @@ impl Sample {
             return signs;
         }
         signs = &signs - usual;
-        // Those that passing runs reach too belong to the faults, and the bug may well do without them.
-        let is_telling = |probe: &String| 2 * passes(probe) < self.passing.len();
-        if signs.iter().any(is_telling) {
-            signs.retain(is_telling);
-        }
+        // The others belong to the faults, and the bug may well do without them.
+        let fewest = signs.iter().map(passes).min();
+        signs.retain(|probe| Some(passes(probe)) == fewest);
         signs
     }
 }

@@ -49,7 +49,9 @@ pub use finding_id::{FindingId, ParseFindingIdError};
 pub use harden::{Hardened, harden, run_lucks, try_lucks, with_luck};
 pub use known_bug::{KnownBug, Likeness, Refusal, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
-pub use origin::{Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms};
+pub use origin::{
+    Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms,
+};
 pub use parallel::{Batch, RunMode};
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};

@@ -70,7 +70,9 @@ pub(super) fn each_on_threads<Item: Sync, Done: Send>(
     let mut done: Vec<_> = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..jobs.min(items.len())).map(|_| scope.spawn(take_turns)));
         let joined = threads.into_iter().map(|thread| thread.join());
-        joined.flat_map(|done| done.unwrap_or_else(|panic| std::panic::resume_unwind(panic))).collect()
+        joined
+            .flat_map(|done| done.unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
     });
     done.sort_by_key(|&(place, _)| place);
     done.into_iter().map(|(_, result)| result).collect()

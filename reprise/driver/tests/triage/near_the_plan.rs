@@ -12,9 +12,6 @@ use reprise_plan::{
     Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Trigger, Violation,
 };
 use std::ops::Range;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A toy that fails if a rule says so of a fault and a draw below 1,000. Each edit has other draws.
@@ -90,12 +87,11 @@ fn an_edit_that_lets_a_shorter_outage_reach_an_old_bug_is_never_blamed() {
     }
 }
 
-/// Its runs are those of an edit that brings a twin.
+/// Its runs are those of an edit that brings a second bug with the same words.
 #[test]
-#[should_panic(expected = "it is held up")]
-fn known_issue_an_edit_that_lets_a_shorter_outage_reach_an_old_bug_passes() {
+fn an_edit_that_lets_a_shorter_outage_reach_an_old_bug_is_undecided() {
     let [base, head] = [2_000, 1_000].map(|edge| outages(0, edge..u64::MAX));
-    assert_eq!(origin([&base, &head], &crash_for(1_000), 0), Inherited, "it is held up");
+    assert_eq!(origin([&base, &head], &crash_for(1_000), 0), Undecided);
 }
 
 #[test]
@@ -124,13 +120,22 @@ fn an_edit_that_only_shifts_luck_passes_however_common_the_old_bug_is() {
     }
 }
 
-/// Its runs are those of a harmless edit that makes the old bug half as likely again.
+/// Its runs are those of a harmless edit that makes the old bug half as likely again, so no rule can tell the
+/// two apart. The receipt is true of both, and the second bug shows once the base has the first one's fix.
 #[test]
-#[should_panic(expected = "it passes")]
-fn known_issue_a_twin_under_the_same_faults_is_noticed_after_a_shift_of_luck() {
+fn a_perfect_twin_has_a_true_receipt_and_is_blamed_once_the_old_bug_is_fixed() {
     let base = ruled(0, |_, draw| draw < 100);
     let head = ruled(1, |_, draw| !(100..950).contains(&draw));
-    assert_ne!(origin([&base, &head], &crash_for(1_000), 0), Inherited, "it passes");
+    let known = failure_of_the_change([&base, &head], &crash_for(1_000), 0);
+    let found = Change { base: &base, head: &head }.attribute(&known).unwrap();
+    assert_eq!(found.origin, Inherited);
+    let (receipt, run) = (&found.receipts[0], head.run(&known.plan).unwrap());
+    let (bug, on_base) = (receipt.bug.as_ref().unwrap(), base.run(&receipt.plan).unwrap());
+    assert_eq!(bug.receipt(base.catalog(), &receipt.plan, &on_base), Ok(()));
+    assert_eq!(bug.receipt(head.catalog(), &known.plan, &run), Ok(()));
+
+    let [fixed, twin_alone] = [ruled(0, |_, _| false), ruled(1, |_, draw| draw >= 950)];
+    assert_eq!(origin([&fixed, &twin_alone], &crash_for(1_000), 0), Introduced);
 }
 
 /// A toy that fails every other run in which a node crashes after one of these numbers of calls.
@@ -139,12 +144,12 @@ fn windows(edit: u64, calls: &'static [u32]) -> Ruled {
 }
 
 #[test]
-fn windows_of_calls_may_move_and_grow_but_one_more_is_no_pass() {
+fn windows_of_calls_may_move_but_one_more_failing_call_is_no_pass() {
     let cases: [(&[u32], &[u32], u32, BugOrigin); 8] = [
         (&[3], &[4], 4, Inherited),
         (&[1, 2], &[0, 1], 0, Inherited),
-        (&[3, 4, 5], &[3, 4, 5, 6, 7, 8], 8, Inherited),
-        (&[2, 3, 8, 9], &[2, 3, 4, 9, 10, 11], 11, Inherited),
+        (&[3, 4, 5], &[3, 4, 5, 6, 7, 8], 8, Undecided),
+        (&[2, 3, 8, 9], &[3, 4, 10, 11], 11, Inherited),
         (&[3], &[4, 9], 9, Undecided),
         (&[3, 4, 5], &[5, 6, 7, 11, 12], 11, Undecided),
         (&[3], &[3, 9], 9, Undecided),
@@ -161,13 +166,13 @@ fn windows_of_calls_may_move_and_grow_but_one_more_is_no_pass() {
 
 /// The base's crash comes in the next request, if there is one.
 #[test]
-fn a_window_may_grow_though_the_base_often_fails_past_its_end() {
+fn a_window_that_grows_is_not_blamed_though_the_base_often_fails_past_its_end() {
     let up_to = |last| {
         ruled(0, move |it, draw| draw < 700 || it.crash_point.iter().any(|it| it.skip <= last))
     };
     let fault = Fault { crash_point: Some(CrashPoint::after_calls(4)), ..crash_for(1_000) };
     for seed in 0..10 {
-        assert_eq!(origin([&up_to(3), &up_to(4)], &fault, seed), Inherited, "{seed}");
+        assert_eq!(origin([&up_to(3), &up_to(4)], &fault, seed), Undecided, "{seed}");
     }
 }
 
@@ -195,7 +200,7 @@ fn a_bug_that_takes_the_place_of_a_fixed_one_is_told_by_a_probe_that_only_one_of
         ([None, None], [Some(5), None], Undecided),
         ([Some(4), None], [None, None], Undecided),
         ([Some(4), None], [Some(4), None], Inherited),
-        ([None, Some(4)], [None, Some(5)], Inherited),
+        ([None, Some(4)], [None, Some(5)], Undecided),
     ] {
         for [mut base, mut head] in [[on(1), on(2)], [windows(0, &[3]), windows(1, &[7, 8, 9])]] {
             (base.probes, head.probes) = (of_base, of_head);
@@ -204,13 +209,11 @@ fn a_bug_that_takes_the_place_of_a_fixed_one_is_told_by_a_probe_that_only_one_of
     }
 }
 
-/// Its runs are those of an edit that only adds a probe to the old bug's path.
 #[test]
-#[should_panic(expected = "it passes")]
-fn known_issue_a_bug_at_the_very_place_of_a_fixed_one_is_told_by_its_probe() {
+fn a_bug_at_the_very_place_of_a_fixed_one_is_told_by_its_probe() {
     let (base, head) = (windows(0, &[3]), Ruled { probes: [Some(5), None], ..windows(1, &[3]) });
     let fault = Fault { crash_point: Some(CrashPoint::after_calls(3)), ..crash_for(1_000) };
-    assert_ne!(origin([&base, &head], &fault, 0), Inherited, "it passes");
+    assert_eq!(origin([&base, &head], &fault, 0), Undecided);
 }
 
 fn after_probe(probe: &str, after_calls: u32) -> Fault {
@@ -219,7 +222,7 @@ fn after_probe(probe: &str, after_calls: u32) -> Fault {
 }
 
 #[test]
-fn adding_the_probe_from_which_a_plan_counts_is_blamed_only_if_the_base_lacks_the_bug() {
+fn a_plan_that_counts_from_a_probe_which_the_base_lacks_is_neither_blamed_nor_cleared() {
     fn is_counted(fault: &Fault) -> bool {
         fault.on.iter().any(|it| it.after_calls == 4)
     }
@@ -231,8 +234,8 @@ fn adding_the_probe_from_which_a_plan_counts_is_blamed_only_if_the_base_lacks_th
             || it.crash_point == Some(CrashPoint::after_calls(3))
     };
     let cases: [([Meets; 2], _); 4] = [
-        ([at_a_crash_point; 2], Inherited),
-        ([|_| false, at_a_crash_point], Introduced),
+        ([at_a_crash_point; 2], Undecided),
+        ([|_| false, at_a_crash_point], Undecided),
         ([is_counted; 2], Undecided),
         ([at_a_crash_point, in_two_windows], Undecided),
     ];
@@ -306,28 +309,4 @@ fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
         assert_eq!(found(&plans).map(|found| found.place), Some(1_000));
         assert!(found(&plans[..1_000]).is_none());
     }
-}
-
-/// A toy whose runs have few events, and a history that takes a second to check.
-struct Slow<'a>(Ruled, &'a AtomicU64);
-
-impl Oracle for Slow<'_> {
-    fn catalog(&self) -> &Catalog {
-        self.0.catalog()
-    }
-
-    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
-        self.1.fetch_add(1, Relaxed);
-        Ok(Run { events: 20_000, cpu: Duration::from_secs(1), ..self.0.run(plan)? })
-    }
-}
-
-#[test]
-#[should_panic(expected = "it goes on")]
-fn known_issue_a_comparison_ends_within_ten_core_minutes_though_its_checks_are_slow() {
-    let seconds = AtomicU64::new(0);
-    let [base, head] = [0, 1].map(|rate| Slow(ruled(0, move |_, draw| draw < rate), &seconds));
-    let known = failure_of_the_change([&base.0, &head.0], &crash_for(1_000), 0);
-    Change { base: &base, head: &head }.attribute(&known).unwrap();
-    assert!(seconds.load(Relaxed) < 600, "it goes on");
 }

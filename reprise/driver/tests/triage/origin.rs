@@ -227,7 +227,7 @@ fn an_edit_that_adds_or_removes_calls_before_an_old_bug_is_not_blamed() {
 #[test]
 fn an_edit_that_adds_calls_within_an_old_bugs_window_is_not_blamed() {
     let origin = origin_of_counted(&Counted(Toy::with(&[]), 3..=5), 3..=6);
-    assert_eq!(origin, BugOrigin::Inherited, "it is blamed");
+    assert_eq!(origin, BugOrigin::Undecided);
 }
 
 /// A toy with its own names for things. Like a real build, it refuses a plan that has any other.
@@ -279,7 +279,7 @@ impl Oracle for Named {
 const USUAL: [&str; 2] = ["ack", "batch"];
 
 #[test]
-fn renaming_a_message_or_a_setting_that_an_old_bug_needs_is_not_blamed() {
+fn renaming_a_message_or_a_setting_that_an_old_bug_needs_is_neither_blamed_nor_cleared() {
     for names @ [ack, batch] in [["done", "batch"], ["ack", "group"]] {
         let head = named(&[Bug::LostAck], names, &[]);
         let mut plan =
@@ -287,10 +287,11 @@ fn renaming_a_message_or_a_setting_that_an_old_bug_needs_is_not_blamed() {
         plan.settings = [(batch.into(), 9)].into();
         let change = Change { base: &named(&[Bug::LostAck], USUAL, &[]), head: &head };
         let known = analyse(&head, &plan).unwrap();
-        assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Inherited, "{names:?}");
-
-        let change = Change { base: &named(&[], USUAL, &[]), head: &head };
-        assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Introduced, "{names:?}");
+        let found = change.attribute(&known).unwrap();
+        assert_eq!(
+            (found.origin, found.doubt),
+            (BugOrigin::Undecided, Some(Doubt::BaseCannotShow))
+        );
     }
 }
 
@@ -383,10 +384,10 @@ impl Oracle for Reworded {
 }
 
 #[test]
-fn renaming_the_property_that_an_old_bug_breaks_is_not_blamed() {
+fn renaming_the_property_that_an_old_bug_breaks_is_neither_blamed_nor_cleared() {
     let names = ["fresh_reads", "stale"];
-    assert_eq!(origin_after_renaming(names, &[Bug::OldLease]), BugOrigin::Inherited);
-    assert_eq!(origin_after_renaming(names, &[]), BugOrigin::Introduced);
+    assert_eq!(origin_after_renaming(names, &[Bug::OldLease]), BugOrigin::Undecided);
+    assert_eq!(origin_after_renaming(names, &[]), BugOrigin::Undecided);
 }
 
 /// The runs would be the same if it had fixed one bug and brought another.

@@ -339,7 +339,9 @@ fn likeness_under_buggify() -> Likeness {
 
 #[test]
 fn a_failure_that_buggify_leads_to_the_same_probes_has_no_receipt() {
-    assert!(matches!(likeness_under_buggify(), Likeness::Other(_, why) if why.contains("no restart")));
+    assert!(
+        matches!(likeness_under_buggify(), Likeness::Other(_, why) if why.contains("no restart"))
+    );
 }
 
 /// Whether the bug that `known` shows, with all its faults, is taken to be that of `other`.

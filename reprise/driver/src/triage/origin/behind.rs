@@ -23,9 +23,16 @@ impl Change<'_> {
         loop {
             let round = Vec::from_iter(plans.by_ref().take(SEEDS_PER_ROUND));
             let known = common.len();
-            for (_, shown) in each_on_threads(base.jobs(), &round, |plan| go_past(&base, plan, &common))? {
-                common.extend(shown.into_iter().filter(|shown| shown.kind == FailureKind::Violation));
-            }
+            // What is found within the budget is worth having, since no verdict rests on it.
+            let shown_by = |plan: &Plan| {
+                let mut shown = BTreeSet::new();
+                match go_past(&base, plan, &common, &mut shown) {
+                    Ok(_) | Err(TriageError::Stopped) => Ok(shown),
+                    Err(error) => Err(error),
+                }
+            };
+            let shown = each_on_threads(base.jobs(), &round, shown_by)?.into_iter().flatten();
+            common.extend(shown.filter(|shown| shown.kind == FailureKind::Violation));
             if common.len() == known {
                 return Ok(common);
             }
@@ -40,20 +47,22 @@ impl Change<'_> {
         plans: &[Plan],
     ) -> Result<Vec<(Plan, BTreeSet<FailureType>)>, TriageError> {
         let passed = BTreeSet::from([first.clone()]);
-        let mut behind = each_on_threads(self.head.jobs(), plans, |plan| go_past(self.head, plan, &passed))?;
-        behind.iter_mut().for_each(|(_, shown)| _ = shown.remove(first));
-        Ok(behind)
+        each_on_threads(self.head.jobs(), plans, |plan| {
+            let mut shown = BTreeSet::new();
+            let plan = go_past(self.head, plan, &passed, &mut shown)?;
+            Ok((plan, &shown - &passed))
+        })
     }
 }
 
-/// Runs a plan until it ignores each of its violations, beginning with those that are `known`.
+/// Runs a plan until it ignores each of its violations, beginning with those that are `known`. Returns that plan.
 fn go_past(
     oracle: &dyn Oracle,
     plan: &Plan,
     known: &BTreeSet<FailureType>,
-) -> Result<(Plan, BTreeSet<FailureType>), TriageError> {
+    shown: &mut BTreeSet<FailureType>,
+) -> Result<Plan, TriageError> {
     let mut plan = Plan { recorded: None, ..plan.clone() };
-    let mut shown = BTreeSet::new();
     let mut next = known.clone();
     loop {
         for FailureType { property, symptom, .. } in std::mem::take(&mut next) {
@@ -61,15 +70,16 @@ fn go_past(
             plan.report.ignore.push(IgnoredSymptom { property, symptom });
         }
         let run = match oracle.run(&plan) {
-            Err(TriageError::Run(RunError::Invalid(_))) => return Ok((plan, shown)),
+            Err(TriageError::Run(RunError::Invalid(_))) => return Ok(plan),
             run => run?,
         };
         shown.extend(symptoms(&run));
         next.extend(run.failure.iter().map(FailureType::of).filter(|last| {
-            last.kind == FailureKind::Violation && !plan.report.ignores(&last.property, &last.symptom)
+            last.kind == FailureKind::Violation
+                && !plan.report.ignores(&last.property, &last.symptom)
         }));
         if next.is_empty() {
-            return Ok((plan, shown));
+            return Ok(plan);
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Runs a changed build's plans on its base, which may not know all that they name.
 
 use super::Change;
-use crate::triage::verify::timed;
 use crate::runner::Run;
+use crate::triage::verify::timed;
 use crate::triage::{Oracle, TriageError};
 use reprise_plan::{Action, Catalog, Failure, Plan, Target, Trigger, Workload};
 use std::collections::BTreeMap;
@@ -28,7 +28,8 @@ impl Lenient<'_> {
         let mut plan = original.clone();
         let mut lost_aim = Vec::new();
         for (index, fault) in plan.faults.iter_mut().enumerate() {
-            if !(fault.on.iter().all(|on| self.knows_trigger(on)) && self.knows_target(&fault.target))
+            if !(fault.on.iter().all(|on| self.knows_trigger(on))
+                && self.knows_target(&fault.target))
             {
                 lost_aim.push(index);
             }
@@ -68,7 +69,8 @@ impl Lenient<'_> {
         let mut used = mix.keys().filter(|&name| mix[name] > 0 && !skip_operations.contains(name));
         // A new setting is a new feature, unless it may have taken an old one's place.
         let of_head = SETTINGS(self.0.head.catalog());
-        let has_lost_a_setting = SETTINGS(self.catalog()).iter().any(|name| !of_head.contains(name));
+        let has_lost_a_setting =
+            SETTINGS(self.catalog()).iter().any(|name| !of_head.contains(name));
         let adapted = self.adapted(plan)?;
         Ok([PROPERTIES, ASSERTIONS].into_iter().any(|sort| lacks(&failure.property, sort))
             || used.any(|name| lacks(name, OPERATIONS))

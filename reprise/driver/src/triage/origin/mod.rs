@@ -160,7 +160,8 @@ fn repeats(head: &Run, base: &Run) -> bool {
 pub(super) fn is_same_run(one: &Run, other: &Run) -> bool {
     let failures = one.failure.as_ref().zip(other.failure.as_ref());
     failures.is_some_and(|(one, other)| {
-        one.property == other.property || (one.symptom == other.symptom && one.summary == other.summary)
+        one.property == other.property
+            || (one.symptom == other.symptom && one.summary == other.summary)
     }) && (one.trace_hash, one.events) == (other.trace_hash, other.events)
 }
 
@@ -188,7 +189,10 @@ impl fmt::Display for Attribution {
                 _ => "the base refuses its plan",
             });
         }
-        write!(f, "of {variations} variations, {failed} failed here and {failed_on_base} on the base")?;
+        write!(
+            f,
+            "of {variations} variations, {failed} failed here and {failed_on_base} on the base"
+        )?;
         if *hidden_on_base > 0 {
             return write!(
                 f,

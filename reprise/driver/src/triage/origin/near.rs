@@ -10,7 +10,9 @@ use crate::runner::Run;
 use crate::triage::compare::{Comparison, Counts, Pair, compare, cost};
 use crate::triage::failed_run::probes;
 use crate::triage::known_bug::Sample;
-use crate::triage::vary::{KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load};
+use crate::triage::vary::{
+    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
+};
 use crate::triage::{FailureType, KnownBug, ShrunkFailure, TriageError, Witness};
 use reprise_plan::{Failure, Plan};
 use std::collections::BTreeSet;
@@ -19,6 +21,9 @@ const ROUND: usize = 32;
 /// A failure of the base alone outweighs this many of the change alone. So an old bug holds up a change only
 /// if that makes it about so many times as likely.
 const BASE_WEIGHT: i64 = 4;
+/// So many failures of both builds outweigh one of the change alone. The plan was shrunk to where the builds
+/// differ, so near it a few in a hundred differ for good, whatever the edit did.
+const SHARED_PER_FAILURE: usize = 8;
 /// Two builds that fail each plan equally often reach this score once in 30,000 comparisons.
 const VETO_AT: i64 = 16;
 /// A change that fails eight times as often reaches this one once in 300.
@@ -96,7 +101,8 @@ impl<'a> Near<'a> {
             attribution.receipts.push(receipt);
         } else if near.failures_of_base().next().is_some() {
             let is_new = near.reaches_a_new_probe() && !is_vetoed;
-            attribution.doubt = Some(if is_new { Doubt::BaseCannotShow } else { Doubt::BaseFailsToo });
+            attribution.doubt =
+                Some(if is_new { Doubt::BaseCannotShow } else { Doubt::BaseFailsToo });
         } else if 2 * BASE_WEIGHT as usize * near.hidden() > counts.after() {
             attribution.hidden_on_base = near.hidden();
         } else if is_blind {
@@ -108,7 +114,10 @@ impl<'a> Near<'a> {
     }
 
     /// `None` if a build refuses the plan.
-    fn start(change: Change<'a>, known: &'a ShrunkFailure) -> Result<Option<Near<'a>>, TriageError> {
+    fn start(
+        change: Change<'a>,
+        known: &'a ShrunkFailure,
+    ) -> Result<Option<Near<'a>>, TriageError> {
         let plan = Plan { recorded: None, ..known.plan.clone() };
         let own = compare(change.base, change.head, [plan.clone()], u64::MAX)?;
         let Pair { before: Some(_), after: Some(run), .. } = &own.pairs[0] else { return Ok(None) };
@@ -150,7 +159,9 @@ impl<'a> Near<'a> {
         let is_alike = score(counts) <= NO_VETO_AT
             || (counts.both >= shared_enough && counts.after_only <= counts.before_only + 1)
             || (base_fails_the_plan && score(counts) <= 0 && tried >= 4 * ROUND)
-            || (self.events >= EVENTS_MAX && counts.after_only <= 2 * counts.before_only);
+            || (self.events >= EVENTS_MAX
+                && counts.before() > 0
+                && counts.after_only <= 2 * counts.before_only);
         score(counts) >= VETO_AT
             || (is_alike && self.receipt().is_some())
             || tried >= VARIATIONS_MAX
@@ -160,8 +171,11 @@ impl<'a> Near<'a> {
     /// Whether the change fails so much more often that no receipt will do.
     fn is_vetoed(&self) -> bool {
         let counts = self.scored();
-        // Two failures are little, but the base has none at all to set against them.
-        score(counts) >= if counts.before() == 0 { 2 } else { BASE_WEIGHT }
+        if counts.before() > 0 {
+            return score(counts) >= BASE_WEIGHT;
+        }
+        // The base has no failure to set against even two, or fails only where the edit makes no difference.
+        counts.after_only >= 2 || counts.plans < self.counts(|_| true).plans
     }
 
     /// The counts of the variations that speak for the change or against it. If the base passes the plan, a
@@ -213,7 +227,8 @@ impl<'a> Near<'a> {
     fn receipt(&self) -> Option<Receipt> {
         let [base, head] = [self.change.base.catalog(), self.change.head.catalog()];
         let of_head = self.known_bug(false, true);
-        let (plan, _) = self.failures_of_base().find(|(_, run)| of_head.has_probes_in(base, run))?;
+        let (plan, _) =
+            self.failures_of_base().find(|(_, run)| of_head.has_probes_in(base, run))?;
         // An edit may remove a probe, but then nothing shows that the change fails for the same reason.
         let of_base = self.known_bug(true, false);
         self.failures_of_head().find(|run| of_base.has_probes_in(head, run))?;
@@ -267,10 +282,14 @@ impl Change<'_> {
 
 /// The evidence against the change.
 fn score(counts: Counts) -> i64 {
-    counts.after_only as i64 - BASE_WEIGHT * counts.before_only as i64
+    let shared = counts.both / SHARED_PER_FAILURE;
+    counts.after_only as i64 - BASE_WEIGHT * counts.before_only as i64 - shared as i64
 }
 
 /// Whether both builds made the very same failing run.
 fn is_unchanged(pair: &Pair) -> bool {
-    pair.before.as_ref().zip(pair.after.as_ref()).is_some_and(|(base, head)| is_same_run(base, head))
+    pair.before
+        .as_ref()
+        .zip(pair.after.as_ref())
+        .is_some_and(|(base, head)| is_same_run(base, head))
 }

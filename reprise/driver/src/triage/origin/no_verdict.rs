@@ -31,10 +31,13 @@ impl Change<'_> {
         let rerolled = (0..LUCKS).map(|luck| reroll(&plan, luck));
         comparison.pairs.extend(compare(&base, self.head, rerolled, u64::MAX)?.pairs);
         let type_of = |run: &Run| run.failure.as_ref().map(FailureType::of);
-        let counts = |sought: &FailureType| comparison.counts(|run| type_of(run).as_ref() == Some(sought));
+        let counts =
+            |sought: &FailureType| comparison.counts(|run| type_of(run).as_ref() == Some(sought));
         let of_head = comparison.pairs.iter().filter_map(|pair| type_of(pair.after.as_ref()?));
         // Luck would hardly make a failure over twice as common.
-        let is_old = |counts: Counts| counts.before() > 0 && counts.after() <= 2 * counts.before() + 3;
-        Ok(counts(lack).before() > 0 && of_head.map(|failure_type| counts(&failure_type)).all(is_old))
+        let is_old =
+            |counts: Counts| counts.before() > 0 && counts.after() <= 2 * counts.before() + 3;
+        Ok(counts(lack).before() > 0
+            && of_head.map(|failure_type| counts(&failure_type)).all(is_old))
     }
 }

@@ -161,7 +161,8 @@ impl Search<'_> {
             }
         }
         let Some((place, witness)) = self.most_suspicious()? else { return Ok(None) };
-        let (shrunk, attribution) = self.compare_near(&witness, &[])?;
+        let oracle = WithoutReceipt { change: self.ready, known: &[] };
+        let (shrunk, attribution) = self.compare_near(&witness, &oracle)?;
         let is_vetoed = attribution.origin != BugOrigin::Inherited
             // It has its receipt. A few failures near its plan, or none, say nothing against that.
             && attribution.failed as i64 > attribution.failed_on_base as i64 + SUSPICIOUS_LEAD;
@@ -244,7 +245,10 @@ impl Search<'_> {
         if known.iter().any(|bug| bug.receipt(catalog, &witness.plan, &witness.run).is_ok()) {
             known.clear();
         }
-        let (shrunk, mut attribution) = self.compare_near(witness, &known)?;
+        let oracle = WithoutReceipt { change: self.ready, known: &known };
+        // What the base refuses may be no part of the failure.
+        let oracle = if on_base[0].is_some() { &oracle } else { self.ready.head };
+        let (shrunk, mut attribution) = self.compare_near(witness, oracle)?;
         let Some(mut receipt) = attribution.receipts.pop() else {
             return Ok(Some((shrunk, attribution)));
         };
@@ -257,11 +261,11 @@ impl Search<'_> {
         Ok(None)
     }
 
-    /// Shrinks a failure, so that it keeps unlike the `known` bugs, and compares the builds near that.
+    /// Shrinks a failure on this stand-in for the changed build, and compares the builds near that.
     fn compare_near(
         &self,
         witness: &Witness,
-        known: &[&KnownBug],
+        head: &dyn Oracle,
     ) -> Result<(ShrunkFailure, Attribution), TriageError> {
         let shrunk = match self.failure_type.kind {
             FailureKind::Nondeterminism => ShrunkFailure {
@@ -271,7 +275,7 @@ impl Search<'_> {
                 faults_before: witness.plan.faults.len(),
                 minimal: false,
             },
-            _ => analyse(&WithoutReceipt { change: self.ready, known }, &witness.plan)?,
+            _ => analyse(head, &witness.plan)?,
         };
         let attribution = self.change.attribute(&shrunk)?;
         Ok((shrunk, attribution))
@@ -298,7 +302,9 @@ impl Search<'_> {
             leads.truncate(kept);
         }
         let first = leads.into_iter().next();
-        Ok(first.filter(|(lead, _)| is_schedule_kept || *lead >= SUSPICIOUS_LEAD).map(|(_, suspect)| suspect))
+        Ok(first
+            .filter(|(lead, _)| is_schedule_kept || *lead >= SUSPICIOUS_LEAD)
+            .map(|(_, suspect)| suspect))
     }
 }
 

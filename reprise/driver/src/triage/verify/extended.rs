@@ -13,7 +13,6 @@
 
 use super::aims::near_catches;
 use super::comparison::{Comparison, Observed, Trial};
-use crate::triage::vary::with_capped_load;
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
 use super::{Counterexample, OtherBug, Seeds, Source, Verdict, Verification};
@@ -22,6 +21,7 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::probes;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
+use crate::triage::vary::with_capped_load;
 use crate::triage::vary::{KeyedRng, forget_sites, vary};
 use crate::triage::{Difference, FailureType, TriageError, analyse, shrink, timeline};
 use reprise_plan::{

@@ -5,7 +5,9 @@
 
 use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
-use crate::triage::vary::{KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load};
+use crate::triage::vary::{
+    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
+};
 use reprise_plan::{Catalog, Plan, Span, Window};
 use std::ops::Range;
 
@@ -144,4 +146,3 @@ impl Population {
         self.near_misses.truncate(NEAR_MISSES_MAX);
     }
 }
-
