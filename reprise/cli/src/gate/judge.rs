@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result};
 use reprise_campaign::{Campaign, Finding, Label, Report, State, keep_comparisons, plain_type};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
-    Attribution, BugOrigin, Change, Doubt, FailureType, FindingId, Judgement, TriageError,
-    Unexcused, Witness,
+    Attribution, BugOrigin, Change, Doubt, FailureType, FindingId, Judgement, RunMode, TriageError,
+    Unexcused, Witness, symptoms,
 };
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,6 +62,14 @@ impl<'a> Judge<'a> {
     pub fn judge(mut self, only: Option<&BTreeSet<FailureType>>) -> Result<()> {
         let goal = &self.campaign.goal;
         let mut waiting = self.failures();
+        let has_failed_first = match only {
+            None => self.add_failures_before_no_verdict(&mut waiting),
+            Some(_) => Ok(BTreeSet::new()),
+        };
+        let has_failed_first = match has_failed_first {
+            Err(error) if is_out_of_budget(&error)? => BTreeSet::new(),
+            seeds => seeds?,
+        };
         waiting.retain(|symptom, _| {
             self.is_compared(symptom) && only.is_none_or(|only| only.contains(symptom))
         });
@@ -86,7 +94,7 @@ impl<'a> Judge<'a> {
             }
         }
         if only.is_none() {
-            match self.judge_unsupported_runs() {
+            match self.judge_unsupported_runs(&has_failed_first) {
                 Err(error) if !interrupted()?.load(Relaxed) => {
                     note(format_args!("note: {error:#}"))
                 }
@@ -126,6 +134,31 @@ impl<'a> Judge<'a> {
         failures
     }
 
+    /// A run may have no verdict only because it went past a violation, as when that makes its history too hard
+    /// to check. This adds those violations to the `failures`, and returns the runs' seeds.
+    fn add_failures_before_no_verdict(
+        &self,
+        failures: &mut BTreeMap<FailureType, Vec<Failing>>,
+    ) -> Result<BTreeSet<Seed>> {
+        let (mut seeds, mut runner) = (BTreeSet::new(), Runner::new(self.head));
+        let lacking = self.findings.iter().filter(|(finding, _)| !finding.failure.kind.is_bug());
+        let lacking = lacking.filter(|_| !self.campaign.goal.passed_symptoms().is_empty());
+        for part in lacking.flat_map(|(_, seeds)| seeds.chunks(PLANS_MAX)) {
+            let plans = part.iter().map(|&seed| self.plan_of(&(seed, None), &mut runner));
+            let plans = plans.collect::<Result<Vec<_>>>()?;
+            let runs = self.change.head.run_batch(&plans, RunMode::Once, &|_, _| false)?.runs;
+            for (&seed, run) in part.iter().zip(runs) {
+                for symptom in
+                    run.iter().flat_map(symptoms).filter(|symptom| self.is_compared(symptom))
+                {
+                    failures.entry(symptom).or_default().push((seed, None));
+                    seeds.insert(seed);
+                }
+            }
+        }
+        Ok(seeds)
+    }
+
     /// Says whether all these failures have receipts. What they have hidden is added to those `waiting`.
     fn judge_symptom(
         &mut self,
@@ -135,6 +168,11 @@ impl<'a> Judge<'a> {
     ) -> Result<bool> {
         let goal = &self.campaign.goal;
         let has_look_alike = self.judge_look_alike(symptom)?;
+        let mut ignored = goal.ignore.iter().filter(|ignored| ignored.matches(symptom));
+        // Only the look-alike has brought this base in.
+        if goal.base.is_none() && ignored.all(|ignored| ignored.first_build.is_none()) {
+            return Ok(!has_look_alike);
+        }
         let known = known_bugs(self.state, goal, symptom, (self.change, self.base.id()))?;
         let has_known_bugs = !known.is_empty();
         let mut runner = Runner::new(self.head);
@@ -278,8 +316,9 @@ impl<'a> Judge<'a> {
         Attribution { base: Some(self.base.id().clone()), ..attribution }
     }
 
-    /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing.
-    fn judge_unsupported_runs(&mut self) -> Result<()> {
+    /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing. One
+    /// that `has_failed_first` has that failure's receipt, and like any run that is cut short it checks nothing.
+    fn judge_unsupported_runs(&mut self, has_failed_first: &BTreeSet<Seed>) -> Result<()> {
         // Seeds and short runs are counted apart, since short runs are many and seldom hard to check.
         let runs = [self.report.totals.seeds_checked, self.report.totals.guided.runs];
         let (mut lacking, mut unsupported) = ([0; 2], Vec::new());
@@ -287,7 +326,7 @@ impl<'a> Judge<'a> {
             if finding.failure.kind.is_bug() || seeds.is_empty() {
                 return Ok(());
             }
-            for &seed in seeds {
+            for &seed in seeds.iter().filter(|seed| !has_failed_first.contains(seed)) {
                 lacking[usize::from(self.state.is_short_run(self.campaign.id, seed)?)] += 1;
                 unsupported.push((seed, &finding.failure_type));
             }

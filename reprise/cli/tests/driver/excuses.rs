@@ -199,6 +199,18 @@ fn a_rare_run_with_no_verdict_holds_up_a_change_only_if_it_may_hide_a_new_bug() 
 }
 
 #[test]
+fn a_run_that_loses_its_verdict_after_a_violation_needs_only_that_ones_receipt() {
+    let workdir = Workdir::new();
+    let hard = "0..5000/1/unsupported/long/Too long.";
+    let head = workdir.plant("head", &[OLD, hard]);
+    for (on_base, status) in [(OLD, 0), (&*OLD.replace("0..5000", "2500..10000"), 1)] {
+        workdir.plant("base", &[on_base, hard]);
+        workdir
+            .json(status, &format!("hunt {head} --base ./base --seeds 0..20 -j2 --state {status}"));
+    }
+}
+
+#[test]
 fn short_runs_do_not_make_up_for_seeds_with_no_verdict() {
     let workdir = Workdir::new();
     let hard = format!("{}..{}/1/unsupported/long/Too long.", workdir.lot(0), workdir.lot(0) + 1);

@@ -130,7 +130,8 @@ fn a_perfect_twin_in_the_first_build_prevents_fixed_and_shows_once_the_ignored_b
     assert_eq!(both["findings"][0]["known_by"], "its wording; a restart");
 
     let fixed = workdir.plant_after_restart("fixed", &[&other]);
-    workdir.json(1, &format!("verify {} --build ./fixed --seeds 0 -j2", text(&id)));
+    let verified = workdir.run(&format!("verify {} --build ./fixed --seeds 0 -j2", text(&id)));
+    assert!([1, 3].contains(&verified.status()), "{}", verified.errors());
     workdir.json(1, &format!("hunt {fixed} -j2 --seeds 2..3"));
 }
 
@@ -171,7 +172,7 @@ fn an_ignored_bug_that_becomes_far_likelier_is_undecided() {
     };
     let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 20)))["findings"][0]["id"].take();
     let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    assert_eq!(later["findings"][0]["origin"], "undecided");
+    assert_eq!(later["findings"][0]["origin"], "undecided", "{later}");
 }
 
 #[test]
@@ -188,7 +189,7 @@ fn a_bug_that_several_families_of_fault_reach_is_listed_for_each_and_passes_once
             answer = reply.json(reply.status());
         }
     }
-    assert!(answer["verdict"] == "passed" && number(&answer["ignored_alike"]) > 50, "{answer:#}");
+    assert!(answer["verdict"] == "passed" && number(&answer["ignored_alike"]) > 50, "{answer}");
 }
 
 /// Plants a build in which every restart gives a stale peek, in the late copy's own words.

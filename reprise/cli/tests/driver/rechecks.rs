@@ -776,7 +776,7 @@ fn an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
         let bugs = [&*bugs[0], &bugs[1], "# declares the stale read of lot 0"];
         format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
     };
-    let [_, head, later] = [hunt("base", 10_000), hunt("head", 1), hunt("later", 20)];
+    let [_, head, later] = [hunt("base", 20), hunt("head", 1), hunt("later", 20)];
     workdir.json(1, &format!("{head} --base ./base"));
     // The twin is given one of its failing plans that the old bug's rare half will fail too.
     let rare = workdir.plant("rare", &["5000..10000/20/fresh_reads/stale/A reply is old."]);

@@ -195,6 +195,10 @@ impl KnownBug {
         Ok(likeness.expect("the whole run was looked at"))
     }
 
+    pub(super) fn probes(&self) -> &BTreeSet<String> {
+        &self.probes
+    }
+
     /// Whether a run reached each of its probes.
     pub fn has_probes_in(&self, catalog: &Catalog, run: &Run) -> bool {
         self.probes.is_subset(&probes(catalog, run))

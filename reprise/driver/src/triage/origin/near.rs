@@ -10,6 +10,7 @@ use crate::runner::Run;
 use crate::triage::compare::{Comparison, Counts, Pair, compare, cost};
 use crate::triage::failed_run::probes;
 use crate::triage::known_bug::Sample;
+use crate::triage::parallel::run_all;
 use crate::triage::vary::{
     KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
 };
@@ -49,6 +50,8 @@ pub(super) struct Near<'a> {
     pairs: Vec<Pair>,
     /// Failures of the base under other plans, which its own search has found.
     elsewhere: Vec<Witness>,
+    /// The probes that the change reaches under the first of those plans.
+    reached_elsewhere: BTreeSet<String>,
     /// No runs yet, but for the plan without its faults on the change.
     faultless: Sample,
     events: u64,
@@ -83,6 +86,10 @@ impl<'a> Near<'a> {
         let mut is_vetoed = near.is_vetoed();
         if near.receipt().is_none() {
             near.elsewhere = near.search_the_base()?;
+            let first = Vec::from_iter(near.elsewhere.first().map(|witness| witness.plan.clone()));
+            for run in run_all(change.head, &first)?.runs.iter().flatten() {
+                near.reached_elsewhere = probes(change.head.catalog(), run);
+            }
         }
         let receipt = near.receipt().filter(|_| !near.reaches_a_new_probe());
         if is_vetoed && receipt.is_some() {
@@ -128,7 +135,16 @@ impl<'a> Near<'a> {
         let mut faultless = Sample::default();
         faultless.run_without_faults(change.head, known)?;
         let Comparison { pairs, events, .. } = own;
-        Ok(Some(Near { change, known, roots, pairs, elsewhere: Vec::new(), faultless, events }))
+        Ok(Some(Near {
+            change,
+            known,
+            roots,
+            pairs,
+            elsewhere: Vec::new(),
+            reached_elsewhere: BTreeSet::new(),
+            faultless,
+            events,
+        }))
     }
 
     /// A variation of the plan, with timing that does not favour the build on which that was shrunk.
@@ -229,9 +245,9 @@ impl<'a> Near<'a> {
         let of_head = self.known_bug(false, true);
         let (plan, _) =
             self.failures_of_base().find(|(_, run)| of_head.has_probes_in(base, run))?;
-        // An edit may remove a probe, but then nothing shows that the change fails for the same reason.
-        let of_base = self.known_bug(true, false);
-        self.failures_of_head().find(|run| of_base.has_probes_in(head, run))?;
+        // A probe that the change reaches under the base's plan too marks that plan's place, and not the bug.
+        let of_base = self.known_bug(true, false).probes() - &self.reached_elsewhere;
+        self.failures_of_head().find(|run| of_base.is_subset(&probes(head, run)))?;
         Some(Receipt { plan: plan.clone(), bug: Some(self.known_bug(true, true)), failures: 1 })
     }
 

@@ -75,6 +75,8 @@ struct Search<'a> {
     /// Each has a filter.
     inherited: Vec<Receipt>,
     repeated: Option<Receipt>,
+    /// Some failures of the base with the symptom, under the plans that were given.
+    of_base: Vec<Witness>,
     /// The probes that the base lacks, but that an inherited failure has been shown not to need.
     needless_probes: BTreeSet<String>,
     /// The first few failures that only a filter has excused, and how many there are in all.
@@ -105,6 +107,7 @@ impl Change<'_> {
                 accepted,
                 inherited,
                 repeated: None,
+                of_base: Vec::new(),
                 needless_probes: BTreeSet::new(),
                 suspects: Vec::new(),
                 matched: 0,
@@ -140,6 +143,9 @@ impl Search<'_> {
             let pairs = compare(self.ready.base, self.ready.head, round, u64::MAX)?.pairs;
             let mut suspects = Vec::new();
             for (place, Pair { plan, before, after }) in places.into_iter().zip(pairs) {
+                let of_base = before.iter().filter(|run| has_symptom(run, failure_type));
+                let of_base = of_base.map(|run| Witness { plan: plan.clone(), run: run.clone() });
+                self.of_base.extend(of_base.take(ROUND - self.of_base.len()));
                 // Nondeterminism need not show in every pair of runs, nor with the same diagnosis.
                 let is_leak = |run: &Run| {
                     failure_type.kind == FailureKind::Nondeterminism
@@ -163,9 +169,11 @@ impl Search<'_> {
         let Some((place, witness)) = self.most_suspicious()? else { return Ok(None) };
         let oracle = WithoutReceipt { change: self.ready, known: &[] };
         let (shrunk, attribution) = self.compare_near(&witness, &oracle)?;
+        // It has its receipt. A few failures near its plan, or none, say nothing against that.
+        let is_outnumbered =
+            attribution.failed as i64 > attribution.failed_on_base as i64 + SUSPICIOUS_LEAD;
         let is_vetoed = attribution.origin != BugOrigin::Inherited
-            // It has its receipt. A few failures near its plan, or none, say nothing against that.
-            && attribution.failed as i64 > attribution.failed_on_base as i64 + SUSPICIOUS_LEAD;
+            && (is_outnumbered || attribution.variations == 0);
         Ok(is_vetoed.then_some(Unexcused { place, shrunk: Some(shrunk), attribution }))
     }
 
@@ -277,8 +285,35 @@ impl Search<'_> {
             },
             _ => analyse(head, &witness.plan)?,
         };
-        let attribution = self.change.attribute(&shrunk)?;
+        let mut attribution = self.change.attribute(&shrunk)?;
+        if attribution.origin == BugOrigin::Introduced && self.base_fails_alike(witness, &shrunk)? {
+            attribution.origin = BugOrigin::Undecided;
+            attribution.doubt = Some(Doubt::BaseFailsToo);
+        }
         Ok((shrunk, attribution))
+    }
+
+    /// Whether the base has a failure that matches a shrunk one's filter, under plans far from that. Shrinking
+    /// takes away whatever the change does without, and an edit may have made an old bug need less.
+    fn base_fails_alike(
+        &self,
+        whole: &Witness,
+        shrunk: &ShrunkFailure,
+    ) -> Result<bool, TriageError> {
+        let Change { base, head } = self.ready;
+        let bug = KnownBug::learn(head, shrunk)?;
+        if bug.is_only_words(self.failure_type) {
+            return Ok(false);
+        }
+        let matches = |plan: &Plan, run: &Run| {
+            has_symptom(run, self.failure_type) && bug.receipt(base.catalog(), plan, run).is_ok()
+        };
+        if self.of_base.iter().any(|Witness { plan, run }| matches(plan, run)) {
+            return Ok(true);
+        }
+        let plans = Vec::from_iter((0..LUCKS_MAX).map(|luck| reroll(&whole.plan, luck)));
+        let runs = run_all(base, &plans)?.runs;
+        Ok(plans.iter().zip(runs).any(|(plan, run)| run.is_some_and(|run| matches(plan, &run))))
     }
 
     /// The suspect whose plan most often fails on the change alone under other lucks, if that is suspicious.
