@@ -27,7 +27,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
-- [Stopping a thread between any two accesses](stopping-between-accesses.md)
+- [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
@@ -87,6 +87,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
+- [Precedents and abstract states](precedents-and-states.md)
+- [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
 - [Reaching a system's limits](reaching-limits.md)
 - [The opening of a wide hunt](the-opening-of-a-wide-hunt.md)
@@ -104,6 +106,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One finding for each symptom](one-finding-for-each-symptom.md), which replaced the three above
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
+- [Telling a fix from a looser check, and from a window that has moved](changed-checks.md)
+- [`fixed` follows from the results of recorded failures](fixed-is-a-query.md)
 - [Fixed, not fixed or inconclusive](three-verdicts.md)
 - [Shrinking plans that survive no plain removal](shrinking-stubborn-plans.md)
 - [Shrinking on many cores](parallel-triage.md)
@@ -153,6 +157,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Database failover, and disks that cannot be trusted](database-failover.md)
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
+- [A hunt that never ends](a-hunt-that-never-ends.md)
+- [Workers check that the database remembered](checking-that-the-database-remembered.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)
 - [A lock for each campaign, and none for scheduling](locks-by-campaign.md)
 - [Builds and corpora as chunks](builds-as-chunks.md)
@@ -194,6 +200,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Several keys to a page](sorted-runs.md): sorted runs inside redb, and simulated reads that take time
 - [Keeping the event loop off the disk](off-the-loop.md)
 - [A snapshot that follows the checkpoints](moving-snapshots.md)
+- [Every ID is kept for good](ids-for-good.md)
 - [Transfers that can be retried](transfer-ids.md), and scans, backups and planned stops
 - [One sync and one round trip for a pipeline](mixed-pipelines.md)
 - [Checking every operation of a load test](checking-the-whole-load.md)

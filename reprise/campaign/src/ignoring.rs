@@ -61,7 +61,9 @@ impl Goal {
             let plan = self.plan(runner, seed)?;
             let totals = &mut batch.tally.totals;
             for other in self.examine(runner, catalog, &plan, is_shown, totals)?.set_apart {
-                if other.plan.faults == plan.faults && is_ignored(&run) {
+                let is_own = other.plan.faults == plan.faults
+                    && other.plan.forbidden_faults == plan.forbidden_faults;
+                if is_own && is_ignored(&run) {
                     run.failure = other.run.failure;
                 } else {
                     let id = failure_id(&other.plan);

@@ -170,7 +170,7 @@ impl KnownBug {
         let failure_type = FailureType::of(whole.failure());
         let mut likeness = None;
         let mut waiting = vec![whole.clone()];
-        while let Some(witness) = waiting.pop() {
+        while let Some(mut witness) = waiting.pop() {
             let answers = known.iter().map(|bug| bug.receipt(catalog, &witness.plan, &witness.run));
             let answers = Vec::from_iter(answers);
             let granting = (0..known.len()).filter(|&place| answers[place].is_ok());
@@ -189,10 +189,26 @@ impl KnownBug {
                     _ => None,
                 });
                 let difference = listed(&differences.collect(), ", and ");
+                known.iter().for_each(|bug| bug.keep_unlike(&mut witness.plan));
                 return Ok(Likeness::Other(Box::new(witness), difference));
             }
         }
         Ok(likeness.expect("the whole run was looked at"))
+    }
+
+    /// Keeps a shrinker from putting in a fault that the bug needs, and that this plan does without. The result
+    /// would show the bug that is known already, and ignoring that too would excuse nothing more.
+    fn keep_unlike(&self, plan: &mut Plan) {
+        for need in self.needs() {
+            if !plan.faults.iter().any(|fault| FaultFamily::any_includes(&need, fault)) {
+                let kinds = Plan::PLAIN_FAULTS
+                    .into_iter()
+                    .filter(|&kind| need.contains(&FaultFamily::of(kind)));
+                let kinds =
+                    Vec::from_iter(kinds.filter(|kind| !plan.forbidden_faults.contains(kind)));
+                plan.forbidden_faults.extend(kinds);
+            }
+        }
     }
 
     pub(super) fn probes(&self) -> &BTreeSet<String> {

@@ -29,6 +29,7 @@ mod known_bug;
 mod oracle;
 mod origin;
 mod parallel;
+mod precedent;
 mod sample;
 mod shrink;
 mod signature;
@@ -53,11 +54,13 @@ pub use origin::{
     Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms,
 };
 pub use parallel::{Batch, RunMode};
+pub use precedent::as_precedent;
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
 pub use vary::vary;
+pub use verify::changed_check::changed_check;
 pub use verify::deleted_check::deleted_check;
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

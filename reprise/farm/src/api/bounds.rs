@@ -2,8 +2,8 @@
 //! trusted.
 
 use crate::api::{
-    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, NewToken, Piece, Source,
-    Submission,
+    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece,
+    Source, Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
@@ -88,9 +88,11 @@ impl Submission {
 
     /// Halves the samples of its rechecks until they fit in a request, or are empty.
     pub fn shorten_samples(&mut self) {
-        let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
-        while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
-            self.rechecks.iter_mut().filter(|it| has_any(it)).for_each(RecheckTask::halve_sample);
+        while self.check_size_of_rechecks().is_err() {
+            let halved = self.rechecks.iter_mut().map(RecheckTask::halve_sample);
+            if halved.filter(|&is_smaller| is_smaller).count() == 0 {
+                break;
+            }
         }
     }
 
@@ -219,6 +221,7 @@ impl Exchange {
             "`holding` may have at most 8192 leases",
         )?;
         require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
+        require(self.marks.len() <= MARKS_MAX, "`marks` may have at most 256")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
         require(self.corpora.len() <= 16, "`corpora` may have at most 16")?;
         self.corpora.keys().try_for_each(|corpus| name("corpora", corpus))?;
@@ -236,6 +239,7 @@ impl Piece {
     pub fn check(&self) -> Result<(), String> {
         check_results(&self.batch)?;
         check_tally(&self.batch.tally)?;
+        within(16 << 10, "a lease's terms", &self.terms)?;
         self.corpus.iter().try_for_each(CorpusPart::check)?;
         require(self.batch.analyses.len() <= 1, "a piece may have one examination")?;
         require(self.batch.rechecks.len() <= 1, "a piece may have one recheck")?;
@@ -319,6 +323,8 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let times = [totals.cpu, totals.elapsed, slowest];
     require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
+    within(2 << 20, "a tally's gaps", &totals.gaps)?;
+    within(64 << 10, "a tally's specialists", &totals.specialists)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());

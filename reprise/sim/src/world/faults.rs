@@ -52,7 +52,9 @@ impl<'a> FaultState<'a> {
         };
         let family = if kills_in_place(&fault.action) { "crash" } else { &kind };
         let message_kind = fault.action.pick().and_then(|pick| {
-            catalog.message_kinds.iter().position(|name| Some(name) == pick.kind.as_ref())
+            // No message has the number that a stream's kind gets.
+            let (kind, known) = (pick.kind.as_ref()?, &catalog.message_kinds);
+            Some(known.iter().position(|name| name == kind).unwrap_or(known.len()))
         });
         let on_probe = fault.on.as_ref().filter(|trigger| !trigger.probe.is_empty());
         FaultState {
@@ -197,6 +199,11 @@ impl World<'_> {
         state.effect.count = state.effect.count.saturating_add(1);
         self.recorder.digest.add(state.key);
         self.recorder.note(|| Effect::Fault { index, what: what() });
+    }
+
+    /// Notes something that the run has left untested. `kind` is the start of its statistic's name.
+    pub fn note_gap(&self, kind: &str, reason: &str) {
+        self.gaps.borrow_mut().insert([kind, reason].concat());
     }
 
     /// Takes a node off the list of those that a fault struck.
@@ -365,6 +372,7 @@ impl World<'_> {
             Action::Preempt { .. } | Action::ThreadStall { .. } | Action::AccessStall { .. } => {
                 self.begin_preempting(index, node)
             }
+            Action::SiteStall(_) => self.machine(node).threads.awaited_sites.push(index),
             Action::Buggify { .. } => self.sites.enable(site, node, index),
             Action::Lull { .. } => self.lulls.push(index),
             // These act on links, which `apply_to_links` has dealt with.
@@ -473,13 +481,14 @@ impl World<'_> {
             .is_some()
     }
 
-    /// Begins the calm: cancels every fault that is still waiting for a probe or a disk call.
+    /// Begins the calm: cancels every fault that is still waiting for a probe, a site or a disk call.
     pub fn calm(&mut self) {
         self.sites.disarm();
         self.operator.awaited_calls.clear();
         for node in self.nodes() {
             let machine = self.machine(node);
             machine.countdowns.clear();
+            machine.threads.awaited_sites.clear();
             let mut drive = machine.mount.drive();
             drive.instructions.calls_left = None;
             drive.instructions.awaited_call = None;
@@ -501,7 +510,7 @@ fn lasts_a_while(action: &Action) -> bool {
         Throttle | ThrottleClients | ThrottleDisk | ReadSlow | CpuSlow | FewDescriptors
         | DiskNearlyFull => true,
         Spare | Echo | Lull | AccessStall => true,
-        Reconfigure | SaveDisk | LoadDisk | Operator => false,
+        Reconfigure | SaveDisk | LoadDisk | Operator | SiteStall => false,
         // A kill or a pause schedules its own end, since it may take effect after it has fired.
         Crash | PowerLoss | Pause | Suspend | Freeze | Upgrade | Downgrade | Wipe | Rollback => {
             false

@@ -2,10 +2,11 @@
 
 mod candidates;
 mod failures;
+mod gaps;
 
 use super::corpus::{Change, Corpus, Entry};
 use super::schedule::{Schedule, Source};
-use crate::{Batch, Goal, Mode, Profile};
+use crate::{Batch, Gaps, Goal, GuidedTotals, Mode, Profile, Yield};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
 use reprise_driver::triage::FailureType;
@@ -38,6 +39,7 @@ pub struct Shared {
     pub recorded: HashSet<Seed>,
     failures: BTreeMap<FailureType, u64>,
     checked_per_failure_type: u64,
+    gaps: Gaps,
 }
 
 impl Shared {
@@ -47,8 +49,8 @@ impl Shared {
     /// of one type, the `n`th is checked in a fresh process with a chance of that number over `n`.
     /// The rest get an ordinary second run.
     pub fn new(build: &BuildId, checked_per_failure_type: u64) -> Shared {
-        let (recorded, failures) = Default::default();
-        Shared { corpus: Corpus::new(build), recorded, failures, checked_per_failure_type }
+        let (recorded, failures, gaps) = Default::default();
+        Shared { corpus: Corpus::new(build), recorded, failures, checked_per_failure_type, gaps }
     }
 }
 
@@ -83,6 +85,10 @@ pub struct Searcher {
     /// The seconds that it was given before any seed had earned them.
     advance: f64,
     steps: u64,
+    /// How many of its plans the corpus has taken as candidates.
+    plans_offered: u64,
+    /// The latest step that went beyond the fault budget.
+    went_beyond_at: u64,
     false_starts: u32,
     /// The JSON of the plan that the latest step was about. It is empty if none began.
     latest_plan: Vec<u8>,
@@ -105,6 +111,8 @@ impl Searcher {
             credit: 0.0,
             advance: 0.0,
             steps: 0,
+            plans_offered: 0,
+            went_beyond_at: 0,
             false_starts: 0,
             latest_plan: Vec::new(),
             unshared: VecDeque::new(),
@@ -247,10 +255,20 @@ impl Searcher {
         }
         self.process = Some((process, schedule));
         match (result, source) {
-            (Some(Ok(result)), source) => self.take_result(runner, result, &source, batch),
+            (Some(Ok(mut result)), source) => {
+                let name = result.specialist.take().unwrap_or_else(|| source.name().into());
+                let (cpu, offered) = (result.cpu, self.plans_offered);
+                self.charge_precedents(&source, &result.end);
+                self.take_result(runner, result, &source, batch)?;
+                let totals = &mut batch.tally.totals;
+                let GuidedTotals { runs, failed, .. } = totals.guided;
+                let new_plans = self.plans_offered - offered;
+                totals.specialists.insert(name, Yield { runs, cpu, new_plans, failed });
+                Ok(())
+            }
             (
                 None | Some(Err(RunError::Invalid(_))),
-                Source::Replay(it) | Source::Mutate(it, _),
+                Source::Replay(it) | Source::Mutate(it, _) | Source::Precedent(it, _),
             ) => {
                 self.shared().corpus.remove(it.id());
                 batch.tally.totals.guided.plans_dropped += 1;
@@ -261,11 +279,19 @@ impl Searcher {
         }
     }
 
+    fn charge_precedents(&self, source: &Source, end: &StepEnd) {
+        let events = if let StepEnd::Finished(run) = end { run.events } else { 0 };
+        let id = if let Source::Precedent(entry, _) = source { Some(entry.id()) } else { None };
+        self.shared().corpus.precedents.charge(id, events);
+    }
+
     /// `None` if this driver cannot read the source's plan.
     fn request(&mut self, source: &Source) -> Option<SearchStep> {
         Some(match source {
             Source::Propose => SearchStep::Propose,
             Source::Replay(entry) => SearchStep::Replay(plan_of(entry)?, entry.fingerprint.clone()),
+            Source::Precedent(entry, false) => SearchStep::Adopt(plan_of(entry)?),
+            Source::Precedent(entry, true) => SearchStep::Vary(plan_of(entry)?),
             Source::Mutate(entry, Some(point)) => SearchStep::Mutate(plan_of(entry)?, *point),
             Source::Mutate(entry, None) => {
                 let plan = plan_of(entry)?;
@@ -278,7 +304,7 @@ impl Searcher {
     fn take_result(
         &mut self,
         runner: &mut Runner,
-        StepResult { plan, end, cpu }: StepResult,
+        StepResult { plan, end, cpu, .. }: StepResult,
         source: &Source,
         batch: &mut Batch,
     ) -> Result<(), RunError> {
@@ -307,6 +333,7 @@ impl Searcher {
         if let Some(violation) = run.violation.take() {
             return self.check_failure(runner, parse(&plan)?, violation.into(), batch);
         }
+        self.note_gaps(runner, &plan, &run, batch)?;
         if run.ignored {
             self.check_ignored(runner, parse(&plan)?, batch)?;
         }

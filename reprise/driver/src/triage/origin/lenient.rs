@@ -79,7 +79,7 @@ impl Lenient<'_> {
     }
 
     fn knows(&self, name: &String, sort: Names) -> bool {
-        sort(self.catalog()).contains(&name)
+        sort(self.catalog()).contains(&name) || reprise_plan::is_stream_kind(name)
     }
 
     /// A value that the base does not allow gives way to its default.

@@ -4,3 +4,32 @@
 
 -- Waits for a coordinator of the earlier version to end its transaction.
 UPDATE farm SET layout = 12;
+
+DROP TABLE IF EXISTS marks;
+CREATE TABLE marks (
+    id BIGINT PRIMARY KEY
+);
+
+CREATE TABLE old_throughput AS SELECT start, checked, failed, cpu FROM throughput;
+DROP TABLE throughput;
+CREATE TABLE throughput (
+    start   BIGINT PRIMARY KEY,
+    checked BIGINT NOT NULL,
+    failed  BIGINT NOT NULL,
+    cpu     BIGINT NOT NULL,
+    runs    BIGINT NOT NULL
+);
+INSERT INTO throughput SELECT start, checked, failed, cpu, 0 FROM old_throughput;
+DROP TABLE old_throughput;
+
+-- `reruns.rs` fills this.
+DROP TABLE IF EXISTS reruns;
+CREATE TABLE reruns (
+    campaign     BIGINT NOT NULL,
+    occurrence   TEXT NOT NULL,
+    failures     BIGINT NOT NULL,
+    unrun        BIGINT NOT NULL,
+    is_elsewhere BIGINT NOT NULL,
+    seeds        BYTEA NOT NULL,
+    PRIMARY KEY (campaign, occurrence)
+);

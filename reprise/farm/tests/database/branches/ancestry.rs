@@ -28,6 +28,10 @@ impl Team {
         id
     }
 
+    fn label_in(&self, campaign: FarmId) -> Label {
+        self.farm.db.results(campaign).unwrap().rechecks[0].label()
+    }
+
     fn rerun_by(&self, id: FarmId) -> u64 {
         self.farm.db.results(id).unwrap().rechecks[0].rerun
     }
@@ -97,13 +101,24 @@ fn times_alone_close_no_finding_across_a_gap() {
 }
 
 #[test]
-#[should_panic(expected = "fixed by an ancestor")]
-fn known_issue_hashes_that_no_clone_has_count_in_the_order_of_their_hunts() {
+fn nor_does_the_order_in_which_hashes_that_no_clone_has_are_hunted() {
     let mut team = Team::new(TestDatabase::sqlite());
     team.follow(0);
     team.job(3, &[3], (10, 0));
     team.job(1, &[1], (12, 0));
     assert!(team.on("main").fix.is_none(), "fixed by an ancestor");
+    assert_eq!(team.head(), commit(0).id);
+}
+
+#[test]
+fn a_commit_that_only_its_time_puts_in_place_of_a_bug_closes_nothing() {
+    let mut team = Team::new(TestDatabase::sqlite());
+    team.follow(0);
+    team.job(3, &[3, 0], (10, 0));
+    team.job(8, &[8, 0], (12, 0));
+    assert!(team.on("main").fix.is_none(), "the bug's commit may have replaced it");
+    team.job(8, &[20, 8], (13, 100));
+    assert!(team.on("main").fix.is_some());
 }
 
 fn a_filled_gap_corrects_what_times_suggested(database: TestDatabase) {
@@ -119,7 +134,8 @@ fn a_merge_keeps_the_fix_of_its_second_parent(database: TestDatabase) {
         source.parents.insert(commit(21).id, vec![commit(20).id, commit(8).id]);
     });
     team.work();
-    assert_eq!((team.head(), team.news(), team.rerun_by(id)), (commit(21).id, vec![], 0));
+    assert_eq!((team.head(), team.news(), team.rerun_by(id)), (commit(21).id, vec![], 2));
+    assert_eq!(team.label_in(id), Label::Gone);
 }
 
 fn a_commit_that_may_lack_a_fix_is_rechecked_in_full(database: TestDatabase) {
@@ -127,6 +143,7 @@ fn a_commit_that_may_lack_a_fix_is_rechecked_in_full(database: TestDatabase) {
     let id = team.job(6, &[21, 20], (21, 101));
     let standing = team.farm.db.overview().unwrap().branches[0].campaign.unwrap();
     assert_eq!((team.rerun_by(id), team.rerun_by(standing), team.news()), (2, 2, vec![]));
+    assert_eq!([id, standing].map(|id| team.label_in(id)), [Label::NotReproduced; 2]);
 }
 
 fn a_fix_closes_nothing_on_a_branch_that_has_it_and_fails(database: TestDatabase) {

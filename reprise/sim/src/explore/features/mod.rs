@@ -10,9 +10,12 @@ mod margins;
 
 pub(super) use extractor::Extractor;
 
-use crate::expand::Moment;
+use super::states::Trail;
+use crate::expand::{Moment, Standing};
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
+use std::borrow::Cow;
+use std::rc::Rc;
 
 /// What a run showed, apart from its outcome.
 #[derive(Default)]
@@ -21,10 +24,14 @@ pub(super) struct RunFeatures {
     pub cues: Vec<super::cues::Cue>,
     /// The instructions through which threads communicated, and whether each was contested.
     pub sites: Vec<(String, bool)>,
+    /// The sites that threads visited, if the run was to list them.
+    pub visits: Option<super::census::Visits>,
     /// Each violation that the plan left out: a hash of its symptom, and where it was.
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.
     pub settled: Option<Moment>,
+    /// The statuses that it showed, if facts are wanted.
+    pub trail: Option<Trail>,
     /// In events.
     pub cost: u64,
 }
@@ -47,7 +54,7 @@ pub(super) enum Detail {
     /// The moment's node handled this message.
     Message {
         from: NodeId,
-        kind: &'static str,
+        kind: Cow<'static, str>,
         sent_at: Span,
     },
     /// The first two are as in a [`CrashPoint`](reprise_plan::CrashPoint).
@@ -61,6 +68,8 @@ pub(super) enum Detail {
         step: &'static str,
         target: NodeId,
     },
+    /// The run had come to rest.
+    State(Rc<Standing>),
     /// How near the run came to breaking the rule that `measure` is the hash of.
     Margin {
         measure: u64,
