@@ -23,7 +23,7 @@ use reprise_campaign::{
     Batch, CampaignId, CampaignStatus, Finding, GateTerms, Goal, Report, State,
 };
 use reprise_driver::runner::{Build, BuildId, Runner};
-use reprise_driver::triage::{Allowance, Change, FailureType, Oracle};
+use reprise_driver::triage::{Allowance, Change, FailureType, Oracle, unformatted};
 use reprise_farm::Loan;
 use reprise_plan::{Catalog, FailureKind, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -128,7 +128,9 @@ fn lost_checks(base: &Catalog, head: &Catalog) -> BTreeSet<String> {
         let is_its_name = |name: &&String| check.starts_with(&format!("{name}: "));
         of_base.iter().find(is_its_name).unwrap_or(check).clone()
     };
-    of_base.difference(&checks(head)).map(name_of).collect()
+    let plain = |check: &String| String::from_iter(unformatted(check));
+    let of_head = BTreeSet::from_iter(checks(head).iter().map(plain));
+    of_base.iter().filter(|check| !of_head.contains(&plain(check))).map(name_of).collect()
 }
 
 /// Counts CPU time that a campaign's comparison has used.

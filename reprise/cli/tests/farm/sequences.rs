@@ -49,6 +49,23 @@ impl World {
         on_farm
     }
 
+    /// Each excused seed of a hunt fails as its finding says, and so does each plan that speaks for the base.
+    fn replay_receipts(&self, name: &str, hunt: &Value, build: &str) {
+        let (workdir, state) = (&self.cluster.workdir, &self.users[name].state);
+        for finding in list(&hunt["findings"]) {
+            assert!(text(&finding["known_by"]).contains("reaching"), "{finding:#}");
+            let seeds =
+                list(&finding["sample"]).iter().map(|seed| format!("{} {build}", text(seed)));
+            let of_base = list(&finding["receipts"]).iter().map(|receipt| {
+                format!("{} --build {}", text(&receipt["plan"]), text(&receipt["build_id"]))
+            });
+            for run in seeds.chain(of_base) {
+                let replayed = workdir.run(&format!("replay {run} --state {state}")).text(1);
+                assert!(replayed.contains(text(&finding["symptom"])), "{replayed}");
+            }
+        }
+    }
+
     /// A build that fails only the plan which one of these seeds had, or with no seeds, nothing.
     fn fix(&mut self, name: &str, but_for: &BTreeSet<u64>) -> String {
         let lot = self.rng.choice(but_for).map(|&seed| self.cluster.workdir.lot(seed));
@@ -91,7 +108,13 @@ impl World {
             }
             4 => {
                 let declared = self.cluster.workdir.plant(&build, &[DECLARED, ALWAYS]);
-                self.ask(name, &format!("hunt {declared} --seeds 0..2"), &["passed"]);
+                let hunt = format!("hunt {declared} --seeds 0..2");
+                let ignored = self.ask(name, &hunt, &["passed"]);
+                self.replay_receipts(name, &ignored, &declared);
+                self.cluster.workdir.plant("base", &[DECLARED, ALWAYS]);
+                let inherited = self.ask(name, &format!("{hunt} --base ./base"), &["passed"]);
+                assert!(!list(&inherited["findings"][0]["receipts"]).is_empty(), "{inherited:#}");
+                self.replay_receipts(name, &inherited, &declared);
             }
             5 | 6 => {
                 self.fix(&build, &recorded);

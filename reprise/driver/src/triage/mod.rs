@@ -62,5 +62,6 @@ pub use variations::Variations;
 pub use vary::vary;
 pub use verify::changed_check::changed_check;
 pub use verify::deleted_check::deleted_check;
+pub use verify::unformatted;
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
 pub use wording::Wording;

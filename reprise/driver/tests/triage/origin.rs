@@ -63,6 +63,9 @@ fn one_failure_of_a_new_bug_is_found_among_those_of_an_old_one_in_the_same_words
         plans.extend(new.next());
         let found = unexcused(Change { base: &base, head: &head }, &plans).unwrap();
         assert_eq!(found.place, count);
+        // Some variations lose the wipe, and then meet the old bug on both builds.
+        let (origin, doubt) = (found.attribution.origin, found.attribution.doubt);
+        assert!(origin == BugOrigin::Introduced || doubt == Some(Doubt::BaseFailsToo));
         assert_eq!(head.culprit(&found.shrunk.unwrap().plan), Some(Bug::BadSnapshot));
     }
 }
@@ -292,6 +295,9 @@ fn renaming_a_message_or_a_setting_that_an_old_bug_needs_is_neither_blamed_nor_c
             (found.origin, found.doubt),
             (BugOrigin::Undecided, Some(Doubt::BaseCannotShow))
         );
+
+        let change = Change { base: &named(&[], USUAL, &[]), head: &head };
+        assert_eq!(change.attribute(&known).unwrap().origin, BugOrigin::Undecided, "{names:?}");
     }
 }
 

@@ -153,7 +153,9 @@ impl Search<'_> {
                 };
                 let after = after.filter(|run| has_symptom(run, failure_type) || is_leak(run));
                 match (before, after) {
-                    (Some(base), _) if is_leak(&base) => self.add_repeat(&plan)?,
+                    (Some(base), _) if is_leak(&base) && has_symptom(&base, failure_type) => {
+                        self.add_repeat(&plan)?
+                    }
                     (Some(base), Some(head)) if repeats(&head, &base) => self.add_repeat(&plan)?,
                     (_, Some(run)) => suspects.push((place, Witness { plan, run })),
                     (_, None) => {

@@ -24,6 +24,7 @@ mod unchecked;
 mod unreported;
 
 pub(super) use aims::timed;
+pub use unchecked::unformatted;
 
 use crate::triage::{Counts, Difference, FailureType, Oracle, TriageError};
 use comparison::{CATCHES_NEEDED, Comparison, Observed};

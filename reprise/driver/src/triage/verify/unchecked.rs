@@ -134,6 +134,6 @@ impl Comparison<'_> {
 }
 
 /// A condition's text, less what a formatter may change.
-fn unformatted(term: &str) -> impl Iterator<Item = char> {
+pub fn unformatted(term: &str) -> impl Iterator<Item = char> {
     term.chars().filter(|it| !it.is_whitespace() && !",{}".contains(*it))
 }
