@@ -8,10 +8,13 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
-    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
+    Allowance, FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError,
+    analyse,
 };
 use reprise_plan::{DeclaredBug, Plan};
 use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -66,8 +69,11 @@ pub fn ignored_findings(
 }
 
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
-pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
-    let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
+/// Returns the CPU time of those runs.
+pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<Duration> {
+    let allowance = Arc::new(Allowance::default());
+    let oracle = jobs.oracle(build)?.within(allowance.clone());
+    let mut present = Vec::new();
     for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
         let mut declare = |symptom: &str, not_reproduced| {
             let (id, name, reason) =
@@ -90,7 +96,7 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
         }
     }
     goal.ignore_too(present);
-    Ok(())
+    Ok(allowance.used().1)
 }
 
 /// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.

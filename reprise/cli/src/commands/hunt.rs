@@ -180,7 +180,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         !args.follow || !Source::branch_of(&source).is_empty(),
         "--follow needs a build of a branch: commit and push all changes, or give --branch and --commit"
     );
-    let (goal, build, catalog) = prepare(cx, args)?;
+    let (goal, build, catalog, declarations_cpu) = prepare(cx, args)?;
     // The working tree may have changed while it was compiled.
     let brief = |it: &Source| (it.commit.id.clone(), it.is_modified);
     let now = read_source()?.as_ref().map(brief);
@@ -261,7 +261,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let mut gated = goal.clone();
     let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
     let id = hunt(&gated)?;
-    gate::charge(&state, id, preparing)?;
+    gate::charge(&state, id, declarations_cpu + preparing)?;
     conclude(compare(id)?, Some((&named, &base)))
 }
 
@@ -407,7 +407,8 @@ fn submit<'a>(
     Ok((follower, status))
 }
 
-fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
+/// Also gives the CPU time that it took to check the declared bugs.
+fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)> {
     let is_counted = args.seeds.is_some() || args.runs.is_some();
     let unlimited = !is_counted && args.budget.is_none() && !args.background;
     let seeds = match (args.seeds, args.runs) {
@@ -445,7 +446,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
-    add_declared_bugs(&mut goal, &build, args.jobs)?;
+    let declarations_cpu = add_declared_bugs(&mut goal, &build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let named = to_ignore.into_iter().map(|it| it.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
@@ -460,7 +461,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
     catalog.known_bugs.clear();
-    Ok((goal, build, catalog))
+    Ok((goal, build, catalog, declarations_cpu))
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.

@@ -7,10 +7,8 @@
 use super::comparison::{Comparison, has_become_common};
 use super::{Counterexample, Source, VARIATIONS_MIN, Verdict, Verification};
 use crate::runner::Run;
-use crate::triage::parallel::Batch;
 use crate::triage::{FailureType, Pair, TriageError};
 use reprise_plan::{IgnoredSymptom, Plan, Reporting};
-use std::collections::BTreeMap;
 
 pub(super) fn compare(
     comparison: &Comparison<'_>,
@@ -51,12 +49,4 @@ pub(super) fn compare(
         }
     }
     Ok(())
-}
-
-pub(super) fn count(batch: &Batch) -> BTreeMap<FailureType, usize> {
-    let mut counts = BTreeMap::new();
-    for failure in batch.runs.iter().flatten().filter_map(|run| run.failure.as_ref()) {
-        *counts.entry(FailureType::of(failure)).or_default() += 1;
-    }
-    counts
 }
