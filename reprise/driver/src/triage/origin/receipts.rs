@@ -79,9 +79,10 @@ struct Search<'a> {
     of_base: Vec<Witness>,
     /// The probes that the base lacks, but that an inherited failure has been shown not to need.
     needless_probes: BTreeSet<String>,
-    /// The first few failures that only a filter has excused, and how many there are in all.
+    /// The first few failures that only a filter has excused.
     suspects: Vec<Suspect>,
-    matched: usize,
+    /// How many failures the base has not repeated.
+    unrepeated: usize,
 }
 
 impl Change<'_> {
@@ -110,7 +111,7 @@ impl Change<'_> {
                 of_base: Vec::new(),
                 needless_probes: BTreeSet::new(),
                 suspects: Vec::new(),
-                matched: 0,
+                unrepeated: 0,
             };
             let unexcused = search.first_unexcused(plans.into_iter())?;
             let receipts = search.repeated.into_iter().chain(search.inherited);
@@ -192,6 +193,7 @@ impl Search<'_> {
 
     /// Matches failures against the known bugs, and compares the builds near each that none accounts for.
     fn match_all(&mut self, suspects: Vec<Suspect>) -> Result<Option<Unexcused>, TriageError> {
+        self.unrepeated += suspects.len();
         let bugs_before = self.inherited.len();
         let jobs = self.ready.head.jobs();
         let answers = each_on_threads(jobs, &suspects, |(_, witness)| self.examine(witness))?;
@@ -232,7 +234,6 @@ impl Search<'_> {
     fn add_match(&mut self, known: usize, suspect: Suspect) {
         let Some(inherited) = known.checked_sub(self.accepted.len()) else { return };
         self.inherited[inherited].failures += 1;
-        self.matched += 1;
         if self.suspects.len() < SUSPECTS_MAX {
             self.suspects.push(suspect);
         }
@@ -288,41 +289,57 @@ impl Search<'_> {
             _ => analyse(head, &witness.plan)?,
         };
         let mut attribution = self.change.attribute(&shrunk)?;
-        if attribution.origin == BugOrigin::Introduced && self.base_fails_alike(witness, &shrunk)? {
-            attribution.origin = BugOrigin::Undecided;
-            attribution.doubt = Some(Doubt::BaseFailsToo);
+        // After a shift of schedule, a fragile failure of an old bug has no more to show near its plan.
+        let is_fragile = attribution.origin == BugOrigin::Undecided
+            && matches!(attribution.doubt, None | Some(Doubt::BaseFailsToo))
+            && attribution.variations > 0
+            && attribution.failed as i64 <= SUSPICIOUS_LEAD
+            && !self.is_schedule_kept();
+        if is_fragile || attribution.origin == BugOrigin::Introduced {
+            let bug = KnownBug::learn(self.ready.head, &shrunk)?;
+            for alike in self.alike_on_base(&bug, witness)? {
+                attribution.origin = BugOrigin::Undecided;
+                attribution.doubt = Some(Doubt::BaseFailsToo);
+                let base = self.ready.base;
+                let examine =
+                    || KnownBug::examine(&[&bug], &alike, base.catalog(), |plan| base.run(plan));
+                if is_fragile && matches!(examine()?, Likeness::Excused(_)) {
+                    let plan = Lenient(self.change).adapted(&alike.plan)?;
+                    attribution.origin = BugOrigin::Inherited;
+                    attribution.doubt = None;
+                    attribution.receipts.push(Receipt { plan, bug: Some(bug), failures: 1 });
+                    break;
+                }
+            }
         }
         Ok((shrunk, attribution))
     }
 
-    /// Whether the base has a failure that matches a shrunk one's filter, under plans far from that. Shrinking
-    /// takes away whatever the change does without, and an edit may have made an old bug need less.
-    fn base_fails_alike(
-        &self,
-        whole: &Witness,
-        shrunk: &ShrunkFailure,
-    ) -> Result<bool, TriageError> {
-        let Change { base, head } = self.ready;
-        let bug = KnownBug::learn(head, shrunk)?;
+    /// Failures of the base that match a shrunk one's filter, under plans far from that. Shrinking takes away
+    /// whatever the change does without, and an edit may have made an old bug need less.
+    fn alike_on_base(&self, bug: &KnownBug, whole: &Witness) -> Result<Vec<Witness>, TriageError> {
         if bug.is_only_words(self.failure_type) {
-            return Ok(false);
+            return Ok(Vec::new());
         }
-        let matches = |plan: &Plan, run: &Run| {
+        let base = self.ready.base;
+        let plans = Vec::from_iter((0..LUCKS_MAX).map(|luck| reroll(&whole.plan, luck)));
+        let runs = run_all(base, &plans)?.runs.into_iter().zip(plans);
+        let rerolled = runs.filter_map(|(run, plan)| Some(Witness { plan, run: run? }));
+        let matches = |Witness { plan, run }: &Witness| {
             has_symptom(run, self.failure_type) && bug.receipt(base.catalog(), plan, run).is_ok()
         };
-        if self.of_base.iter().any(|Witness { plan, run }| matches(plan, run)) {
-            return Ok(true);
-        }
-        let plans = Vec::from_iter((0..LUCKS_MAX).map(|luck| reroll(&whole.plan, luck)));
-        let runs = run_all(base, &plans)?.runs;
-        Ok(plans.iter().zip(runs).any(|(plan, run)| run.is_some_and(|run| matches(plan, &run))))
+        Ok(rerolled.chain(self.of_base.iter().cloned()).filter(matches).collect())
+    }
+
+    fn is_schedule_kept(&self) -> bool {
+        let repeats = self.repeated.as_ref().map_or(0, |receipt| receipt.failures);
+        repeats >= REPEATS_PER_SUSPECT * self.unrepeated
     }
 
     /// The suspect whose plan most often fails on the change alone under other lucks, if that is suspicious.
     fn most_suspicious(&mut self) -> Result<Option<Suspect>, TriageError> {
         let mut leads = Vec::from_iter(self.suspects.drain(..).map(|suspect| (0, suspect)));
-        let repeats = self.repeated.as_ref().map_or(0, |receipt| receipt.failures);
-        let is_schedule_kept = repeats >= REPEATS_PER_SUSPECT * self.matched;
+        let is_schedule_kept = self.is_schedule_kept();
         let mut events = 0;
         for luck in 0..LUCKS_MAX {
             let plans = leads.iter().map(|(_, (_, witness))| reroll(&witness.plan, luck));
