@@ -202,7 +202,7 @@ fn a_bug_that_takes_the_place_of_a_fixed_one_is_told_by_a_probe_that_only_one_of
         ([Some(4), None], [Some(4), None], Inherited),
         ([None, Some(4)], [None, Some(5)], Undecided),
     ] {
-        for [mut base, mut head] in [[on(1), on(2)], [windows(0, &[3]), windows(1, &[7, 8, 9])]] {
+        for [mut base, mut head] in [[on(1), on(2)], [windows(0, &[3]), windows(1, &[9])]] {
             (base.probes, head.probes) = (of_base, of_head);
             assert_eq!(origin([&base, &head], &fault, 0), expected, "{of_base:?} {of_head:?}");
         }

@@ -60,14 +60,22 @@ pub(super) struct Near<'a> {
 impl Change<'_> {
     /// The origin of the bug that a plan shows on the changed build.
     pub fn attribute(&self, known: &ShrunkFailure) -> Result<Attribution, TriageError> {
+        Ok(self.attribute_with_filter(known)?.0)
+    }
+
+    /// The same, with what the change's failures near the plan have in common.
+    pub(super) fn attribute_with_filter(
+        &self,
+        known: &ShrunkFailure,
+    ) -> Result<(Attribution, KnownBug), TriageError> {
         let lenient = Lenient(*self);
         let is_blind = lenient.cannot_show(&known.plan, &known.failure)?;
-        let mut attribution =
+        let (mut attribution, bug) =
             self.ready_for(known.failure.kind, |change| Near::judge(change, known, is_blind))?;
         for receipt in &mut attribution.receipts {
             receipt.plan = lenient.adapted(&receipt.plan)?;
         }
-        Ok(attribution)
+        Ok((attribution, bug))
     }
 }
 
@@ -76,9 +84,12 @@ impl<'a> Near<'a> {
         change: Change<'a>,
         known: &'a ShrunkFailure,
         is_blind: bool,
-    ) -> Result<Attribution, TriageError> {
+    ) -> Result<(Attribution, KnownBug), TriageError> {
         let Some(mut near) = Near::start(change, known)? else {
-            return Ok(Attribution::without_variations(BugOrigin::Undecided));
+            return Ok((
+                Attribution::without_variations(BugOrigin::Undecided),
+                KnownBug::default(),
+            ));
         };
         while !near.has_enough() {
             near.run_a_round()?;
@@ -117,7 +128,7 @@ impl<'a> Near<'a> {
         } else if counts.after() >= BLAME_FAILURES_MIN {
             attribution.origin = BugOrigin::Introduced;
         }
-        Ok(attribution)
+        Ok((attribution, near.known_bug(false, true)))
     }
 
     /// `None` if a build refuses the plan.

@@ -170,8 +170,7 @@ impl Search<'_> {
             }
         }
         let Some((place, witness)) = self.most_suspicious()? else { return Ok(None) };
-        let oracle = WithoutReceipt { change: self.ready, known: &[] };
-        let (shrunk, attribution) = self.compare_near(&witness, &oracle)?;
+        let (shrunk, attribution) = self.compare_near(&witness, &[])?;
         // It has its receipt. A few failures near its plan, or none, say nothing against that.
         let is_outnumbered =
             attribution.failed as i64 > attribution.failed_on_base as i64 + SUSPICIOUS_LEAD;
@@ -256,10 +255,7 @@ impl Search<'_> {
         if known.iter().any(|bug| bug.receipt(catalog, &witness.plan, &witness.run).is_ok()) {
             known.clear();
         }
-        let oracle = WithoutReceipt { change: self.ready, known: &known };
-        // What the base refuses may be no part of the failure.
-        let oracle = if on_base[0].is_some() { &oracle } else { self.ready.head };
-        let (shrunk, mut attribution) = self.compare_near(witness, oracle)?;
+        let (shrunk, mut attribution) = self.compare_near(witness, &known)?;
         let Some(mut receipt) = attribution.receipts.pop() else {
             return Ok(Some((shrunk, attribution)));
         };
@@ -272,12 +268,16 @@ impl Search<'_> {
         Ok(None)
     }
 
-    /// Shrinks a failure on this stand-in for the changed build, and compares the builds near that.
+    /// Shrinks a failure, so that it stays unlike the `known` bugs, and compares the builds near that.
     fn compare_near(
         &self,
         witness: &Witness,
-        head: &dyn Oracle,
+        known: &[&KnownBug],
     ) -> Result<(ShrunkFailure, Attribution), TriageError> {
+        let on_base = run_all(self.ready.base, std::slice::from_ref(&witness.plan))?.runs;
+        let without_receipt = WithoutReceipt { change: self.ready, known };
+        // What the base refuses may be no part of the failure.
+        let head = if on_base[0].is_some() { &without_receipt } else { self.ready.head };
         let shrunk = match self.failure_type.kind {
             FailureKind::Nondeterminism => ShrunkFailure {
                 plan: witness.plan.clone(),
@@ -288,7 +288,7 @@ impl Search<'_> {
             },
             _ => analyse(head, &witness.plan)?,
         };
-        let mut attribution = self.change.attribute(&shrunk)?;
+        let (mut attribution, bug) = self.change.attribute_with_filter(&shrunk)?;
         // After a shift of schedule, a fragile failure of an old bug has no more to show near its plan.
         let is_fragile = attribution.origin == BugOrigin::Undecided
             && matches!(attribution.doubt, None | Some(Doubt::BaseFailsToo))
@@ -296,7 +296,6 @@ impl Search<'_> {
             && attribution.failed as i64 <= SUSPICIOUS_LEAD
             && !self.is_schedule_kept();
         if is_fragile || attribution.origin == BugOrigin::Introduced {
-            let bug = KnownBug::learn(self.ready.head, &shrunk)?;
             for alike in self.alike_on_base(&bug, witness)? {
                 attribution.origin = BugOrigin::Undecided;
                 attribution.doubt = Some(Doubt::BaseFailsToo);
