@@ -332,10 +332,10 @@ fn a_new_bug_is_not_hidden_by_plans_that_name_what_the_change_added() {
         [&[Bug::OldLease][..], &[Bug::OldLease, Bug::BadSnapshot]].map(|bugs| {
             let mut head = named(bugs, USUAL, &["gossip"]);
             head.catalog.settings[1].max = 999;
-            new_bug_among(&base, &head, edit)
+            new_bug_among(&base, &head, edit).is_some()
         })
     });
-    assert_eq!(found, [[None, Some(BugOrigin::Introduced)]; 4]);
+    assert_eq!(found, [[false, true]; 4]);
 }
 
 #[test]

@@ -95,7 +95,8 @@ impl<'a> Near<'a> {
             near.run_a_round()?;
         }
         let mut is_vetoed = near.is_vetoed();
-        if near.receipt().is_none() {
+        // A veto may have come before the base had enough failures to tell their probes.
+        if is_vetoed || near.receipt().is_none() {
             near.elsewhere = near.search_the_base()?;
             let first = Vec::from_iter(near.elsewhere.first().map(|witness| witness.plan.clone()));
             for run in run_all(change.head, &first)?.runs.iter().flatten() {
