@@ -6,7 +6,7 @@
 use super::near::{EVENTS_MAX, Near, UNDECIDED_FACTOR, VARIATIONS_MAX};
 use crate::triage::compare::{Counts, compare, cost};
 use crate::triage::parallel::run_all;
-use crate::triage::vary::{KeyedRng, call_counts, renumber};
+use crate::triage::vary::{KeyedRng, call_counts, renumber, reroll};
 use crate::triage::{FailureType, KnownBug, TriageError, Variations, Witness, timeline};
 use reprise_plan::{NodeId, Plan};
 use std::collections::BTreeSet;
@@ -99,7 +99,13 @@ impl Near<'_> {
         let mut places = Vec::from_iter(self.sorts().into_iter().flatten());
         places.extend([2, 4].into_iter().flat_map(|by| [Place::Slower(by), Place::Longer(by)]));
         let count = (RUNS_PER_PLACE * places.len()).max(SEARCH_RUNS_MIN);
-        let found = self.failures_among(self.at(&Vec::from_iter(&places), 0).take(count))?;
+        let mut found = self.failures_among(self.at(&Vec::from_iter(&places), 0).take(count))?;
+        if found.len() < FAILURES_ENOUGH {
+            let again = found.iter().cycle().zip(0..ROUND as u64);
+            let more =
+                self.failures_among(again.map(|(witness, luck)| reroll(&witness.plan, luck)))?;
+            found.extend(more);
+        }
         let failure_type = FailureType::of(&self.known.failure);
         if !found.is_empty() || !KnownBug::can_learn(&failure_type) {
             return Ok(found);
