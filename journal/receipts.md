@@ -28,11 +28,16 @@ Deleted: rounds, the search for twins by marks, roads, the handling of new probe
 | Which probes does a filter demand? | Each that all failures reach and most passing runs miss. | With every probe demanded, `leader.resent` split the testbed's late copy in three tests. A filter now keeps the probes that the fewest passing runs reach, which are those nearest to the bug. |
 | One bug under several families of fault | Deleting the stand-ins, and nothing else. | It could never be ignored: four `--ignore`s all gave "a restart", since the shrinker made a crash of each lost message. A failure that is set apart now forbids the faults that it does without. |
 | What vetoes a receipt? | Only the variations that fail on one build, four to one, as before. | `heartbeat-at-every-tick` was held up with 1,149 failures against 1,109 in 1,728. A plan is shrunk to where the builds differ, and a gate makes about twenty such comparisons. Eight shared failures now outweigh one of the change alone. So a twin that adds under an eighth to a common bug, after a shift of schedule, is deferred. |
-| When is a change blamed? | If a search of the base near the shrunk plan finds nothing. | `checkpoint-on-new-chain` was `introduced`, 17 to 0, though the base has that symptom in many seeds. Blame now also needs that no failure of the base under the unshrunk plans matches the filter. |
+| When is a change blamed? | If a search of the base near the shrunk plan finds nothing. | `checkpoint-on-new-chain` was `introduced`, 17 to 0, though the base has that symptom in many seeds. Blame now also needs that no failure of the base under the unshrunk plans matches the filter. That was not enough: the next trial blamed it for a lost write, 16 to 0 in 896. So a failure under faults is not blamed if the base is known to break its property. |
 | A bug that has moved to other nodes or calls | One sweep over both sorts of place. | A bug at one count of calls fails at every node, so the change seemed to have three places for one. Each sort is swept by itself. A window that grows is `undecided`. |
 | Histories that are too hard | At most one run in 50, as before. | `apply-before-passing-on-syncs` ended as `unsupported`. The base's `timed-out-write-refused` makes such histories, and a run meets them only since it goes past that violation. Such a run now needs that violation's receipt. |
 | Should a run with an ignored violation count as cut short? | Not built. | A gate of the store checks about five seeds, and the base fails about two in three. One harmless gate in eight would have no verdict, by arithmetic. So an ignored violation of linearizability can still hide others in its run. |
 
 ## Results
 
-RESULTS
+No trial has judged all 28 cases of `cargo xtask gate` yet. Two were cut off by their time limits, on 32 cores with a budget of 120. Figures are core-seconds.
+
+| Trial | Cases with a verdict | Planted bugs | Harmless edits |
+|---|--:|---|---|
+| The first version, after 12 minutes | 11 of 28 | All 8 failed, 7 as `introduced`, for 265 to 422 each | `longer-memory-of-delays` passed for 395. `apply-before-passing-on-syncs` was `unsupported`, and `checkpoint-on-new-chain` `introduced`. |
+| With the next changes above, after 11 minutes | 2 of 16 | | `ties-go-to-higher-nodes` was `undecided`, 27 to 9 in 64. `checkpoint-on-new-chain` was `introduced`. No other had a failure without a receipt when it was cut off. |

@@ -273,10 +273,19 @@ impl<'a> Judge<'a> {
         &mut self,
         symptom: &FailureType,
         failing: &Failing,
-        Unexcused { shrunk, attribution, .. }: Unexcused,
+        Unexcused { shrunk, mut attribution, .. }: Unexcused,
         is_apart: bool,
     ) -> Result<()> {
         let Some(shrunk) = shrunk else { return self.record(symptom, failing, attribution) };
+        // One bug has many symptoms, and an edit may let it reach a rare one with fewer faults.
+        let mut of_base = self.campaign.goal.gate.symptoms.iter();
+        if attribution.origin == BugOrigin::Introduced
+            && !shrunk.plan.faults.is_empty()
+            && of_base.any(|old| old.property == symptom.property)
+        {
+            attribution.origin = BugOrigin::Undecided;
+            attribution.doubt = Some(Doubt::BaseFailsToo);
+        }
         let place = self.place_of(symptom).filter(|_| !is_apart);
         let mut finding = match place {
             Some(place) => self.findings[place].0.clone(),

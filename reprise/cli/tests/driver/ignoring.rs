@@ -42,7 +42,8 @@ fn a_second_bug_with_the_ignored_symptom_is_a_finding_and_the_first_alone_passes
             assert!(new["label"] == "new" && new["symptom"] == "stale peek", "{new:#}");
             assert!(new["shrunk"] == true && new["set_apart"].is_string(), "{new:#}");
             let plan = workdir.read(text(&new["plan"]));
-            assert_eq!(plan.contains("power_loss"), other == UNSYNCED, "{plan}");
+            let faults = serde_json::from_str::<Value>(&plan).unwrap()["faults"].to_string();
+            assert_eq!(faults.contains("power_loss"), other == UNSYNCED, "{plan}");
             assert!(new["replayed"] == true && !fails_with(&workdir, new, known), "{plan}");
             workdir.json(0, &format!("{hunt} --ignore {}", text(&new["id"])));
         }
@@ -109,7 +110,7 @@ fn a_later_bug_that_looks_just_like_the_ignored_one_is_a_finding_until_it_is_gon
     let other = known.replace("0..5000", "5000..10000");
     let both = ignoring("two", &other);
     let twin = workdir.json(1, &both)["findings"][0].take();
-    assert!(twin["origin"] == "undecided" && twin["comparison"]["doubt"] == "no_base", "{twin:#}");
+    assert!(twin["origin"] == "undecided" && twin["comparison"]["failed_on_base"] == 0, "{twin:#}");
     workdir.json(0, &format!("replay {} --build ./one", text(&twin["plan"])));
     assert_eq!(workdir.json(0, "report")["verdict"], "failed");
     assert_eq!(workdir.json(1, &both)["findings"][0]["id"], twin["id"]);
@@ -164,7 +165,7 @@ fn an_ignored_failure_that_cannot_be_compared_with_the_first_build_is_no_pass() 
 
 /// A common twin of the rare bug would give the very same runs.
 #[test]
-fn an_ignored_bug_that_becomes_far_likelier_is_undecided() {
+fn an_ignored_bug_that_becomes_far_likelier_is_not_called_introduced() {
     let workdir = Workdir::new();
     let hunt = |name, one_in| {
         let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
@@ -172,7 +173,9 @@ fn an_ignored_bug_that_becomes_far_likelier_is_undecided() {
     };
     let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 20)))["findings"][0]["id"].take();
     let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    assert_eq!(later["findings"][0]["origin"], "undecided", "{later}");
+    // It is listed for a veto, or for missing a probe that its few failures had in common.
+    let listed = &later["findings"][0];
+    assert!(listed["origin"] != "introduced" && listed["set_apart"].is_string(), "{later}");
 }
 
 #[test]
@@ -211,7 +214,7 @@ fn a_new_and_common_bug_is_not_taken_for_another_way_to_the_ignored_one() {
     let known = find_the_late_copy(&workdir);
     let hunt = plant_a_common_twin(&workdir, &known);
     let both = workdir.json(1, &format!("{hunt} --ignore {}", text(&known["id"])));
-    assert!(text(&both["findings"][0]["set_apart"]).contains("it needs no"), "{both:#}");
+    assert!(text(&both["findings"][0]["set_apart"]).starts_with("unlike"), "{both:#}");
 }
 
 #[test]
@@ -242,7 +245,7 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
     workdir.json(0, &hunt);
 
     workdir.write("bugs.toml", &profile);
-    assert!(text(&workdir.json(1, &hunt)["findings"][0]["set_apart"]).contains("it needs no"));
+    assert!(text(&workdir.json(1, &hunt)["findings"][0]["set_apart"]).starts_with("unlike"));
 }
 
 #[test]

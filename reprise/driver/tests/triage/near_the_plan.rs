@@ -313,14 +313,15 @@ fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
 
 /// The change fails one run in a thousand, and both builds every run with an outage of nine seconds.
 #[test]
-fn a_failure_too_fragile_to_vary_takes_a_far_receipt_only_after_a_shift_of_schedule() {
+fn a_failure_too_fragile_to_vary_takes_a_far_receipt_only_if_the_base_repeats_few() {
     let [base, head] = [0, 1]
         .map(|rare| ruled(rare, move |fault, draw| draw < rare || fault.lasts == Span::secs(9)));
-    let fragile = failure_of_the_change([&base, &head], &crash_for(1_000), 0).plan;
-    let is_excused = |repeated: u64| {
-        let common = |luck| Plan { faults: vec![crash_for(9_000)], ..plan(luck, []) };
-        let plans = Vec::from_iter((0..repeated).map(common).chain([fragile.clone()]));
+    let fragile = |seed| failure_of_the_change([&base, &head], &crash_for(1_000), seed).plan;
+    let common = |luck| Plan { faults: vec![crash_for(9_000)], ..plan(luck, []) };
+    let is_excused = |(repeated, unrepeated): (u64, u64)| {
+        let plans = Vec::from_iter((0..repeated).map(common).chain((0..unrepeated).map(fragile)));
         unexcused(Change { base: &base, head: &head }, &plans).is_none()
     };
-    assert_eq!([0, 1, 20].map(is_excused), [false, true, false]);
+    // The last runs are also those of an edit that only shifts the luck of one bug.
+    assert_eq!([(0, 1), (1, 1), (20, 2), (1, 2)].map(is_excused), [false, false, false, true]);
 }

@@ -294,7 +294,7 @@ impl Search<'_> {
             && matches!(attribution.doubt, None | Some(Doubt::BaseFailsToo))
             && attribution.variations > 0
             && attribution.failed as i64 <= SUSPICIOUS_LEAD
-            && !self.is_schedule_kept();
+            && self.repeats() < self.unrepeated;
         if is_fragile || attribution.origin == BugOrigin::Introduced {
             for alike in self.alike_on_base(&bug, witness)? {
                 attribution.origin = BugOrigin::Undecided;
@@ -317,7 +317,10 @@ impl Search<'_> {
     /// Failures of the base that match a shrunk one's filter, under plans far from that. Shrinking takes away
     /// whatever the change does without, and an edit may have made an old bug need less.
     fn alike_on_base(&self, bug: &KnownBug, whole: &Witness) -> Result<Vec<Witness>, TriageError> {
-        if bug.is_only_words(self.failure_type) {
+        // Nondeterminism is not shrunk, so the faults of its plan say nothing.
+        if bug.is_only_words(self.failure_type)
+            || self.failure_type.kind == FailureKind::Nondeterminism
+        {
             return Ok(Vec::new());
         }
         let base = self.ready.base;
@@ -330,15 +333,14 @@ impl Search<'_> {
         Ok(rerolled.chain(self.of_base.iter().cloned()).filter(matches).collect())
     }
 
-    fn is_schedule_kept(&self) -> bool {
-        let repeats = self.repeated.as_ref().map_or(0, |receipt| receipt.failures);
-        repeats >= REPEATS_PER_SUSPECT * self.unrepeated
+    fn repeats(&self) -> usize {
+        self.repeated.as_ref().map_or(0, |receipt| receipt.failures)
     }
 
     /// The suspect whose plan most often fails on the change alone under other lucks, if that is suspicious.
     fn most_suspicious(&mut self) -> Result<Option<Suspect>, TriageError> {
         let mut leads = Vec::from_iter(self.suspects.drain(..).map(|suspect| (0, suspect)));
-        let is_schedule_kept = self.is_schedule_kept();
+        let is_schedule_kept = self.repeats() >= REPEATS_PER_SUSPECT * self.unrepeated;
         let mut events = 0;
         for luck in 0..LUCKS_MAX {
             let plans = leads.iter().map(|(_, (_, witness))| reroll(&witness.plan, luck));
