@@ -65,3 +65,20 @@ These are first finds in all those trials, by the maker of the failing plan. Tha
 `seeds` and `interrupted_steps` are the dearest for a find, and are the first to cut if a larger set agrees.
 
 In that hunt, whose two cores began with a corpus, **replays took 24% of the CPU of short runs, and added no plan.**
+
+## Each by itself
+Here one kind of search had about nine tenths of the CPU, in five trials of 450 core-seconds on the hard set. A miss counts as 900.
+
+| Search | Finds | Cost | What stands out |
+|---|--:|--:|---|
+| States, as they are now | 4.0 | 506 | `stray-blank-node-is-not-named` in 3 of 5 trials. The old search found it in none of 8 shorter ones. |
+| States, with no load between steps, and also where the system may stop | 3.4 | 552 | |
+| Those, also going on from rare probes | 3.6 | 514 | |
+| Precedents, as they are now | 3.4 | 606 | `truncation-keeps-void-start` cost 519. |
+| Only those with four faults or more | 3.0 | 598 | |
+| The same, **not fitted to the profile** | 4.8 | 465 | `truncation-keeps-void-start` cost 18, and `last-copy-is-cut-off` was found in 3 of 5. |
+
+Neither variant of states gained, so neither was kept. **States are the weakest part:** they found none of the bugs that the old search never finds, and they should go if hunts of core-hours show no more.
+
+**Fitting a precedent to the profile loses much of its worth.** It raises light load and adds settings, and it cuts sharp load, buggify's chances and a spare's sleep. Which of those matters was not measured.
+Unfitted precedents are not used, since a failure that needs more than the profile allows would be a false alarm. The next thing to try is to fit them only from above, as `verify` does.

@@ -36,6 +36,9 @@ pub struct Totals {
     /// The reference seeds that a failure ended before their final checks.
     #[serde(default)]
     pub seeds_cut_short: u64,
+    /// Those of them that did run to their end, but ignored a violation of linearizability.
+    #[serde(default)]
+    pub seeds_unchecked: u64,
     /// For each ignored symptom, as `property: symptom`, the reference seeds that showed it but are on
     /// record under another ignored one. A seed is recorded only once.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -43,10 +46,10 @@ pub struct Totals {
     /// Which those are, up to [`Totals::ALSO_IGNORED_SEEDS_MAX`] in all.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub also_ignored_seeds: BTreeMap<String, Vec<Seed>>,
-    /// The failures with an ignored finding's symptom that were examined, and are like its bug.
+    /// The failures with an ignored finding's symptom that have its receipt.
     #[serde(default)]
     pub ignored_alike: u64,
-    /// Those of which that could not be told.
+    /// Those that have none, since only its words are known.
     #[serde(default)]
     pub ignored_undecided: u64,
     /// All CPU time: checking, shrinking and the driver's own.
@@ -246,6 +249,8 @@ impl Tally {
     fn add_outcome(&mut self, seed: Seed, outcome: &Outcome) {
         let totals = &mut self.totals;
         totals.seeds_measured += 1;
+        totals.seeds_unchecked +=
+            u64::from(outcome.stats.contains_key(reprise_plan::Catalog::UNCHECKED_HISTORY));
         for it in outcome.also_ignored.iter().filter(|_| outcome.violation.is_none()) {
             let name = symptom_name(&it.property, &it.symptom);
             *slot(&mut totals.also_ignored, &name) += 1;
@@ -333,6 +338,7 @@ impl Totals {
         self.seeds_failed += other.seeds_failed;
         self.seeds_measured += other.seeds_measured;
         self.seeds_cut_short = self.seeds_cut_short.saturating_add(other.seeds_cut_short);
+        self.seeds_unchecked = self.seeds_unchecked.saturating_add(other.seeds_unchecked);
         add_by_name(&mut self.also_ignored, &other.also_ignored, |sum, seeds| *sum += seeds);
         self.add_also_ignored_seeds(&other.also_ignored_seeds);
         self.ignored_alike = self.ignored_alike.saturating_add(other.ignored_alike);

@@ -8,9 +8,13 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
-    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
+    Allowance, FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError,
+    analyse,
 };
 use reprise_plan::{DeclaredBug, Plan};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -38,9 +42,11 @@ pub fn ignored_findings(
             history.iter().find(|it| !it.finding.ignored && it.finding.plan == task.finding.plan);
         let origin = origin.and_then(|it| jobs.oracle(&own_build(cx, it).ok()?).ok());
         let oracle = origin.map_or_else(|| jobs.oracle(build), Ok)?;
+        let first = history.iter().rfind(|it| !it.finding.ignored).map(|it| it.build_id.clone());
         match reproduced.or(was_seen_here.then(|| finding.failure_type.clone())) {
             Some(failure_type) => present.push(IgnoredFinding {
                 bug: learn(&oracle, task.finding)?,
+                first_build: first.filter(|first| first != build.id()),
                 ..IgnoredFinding::by_symptom(id, failure_type)
             }),
             None => note(format_args!(
@@ -48,12 +54,26 @@ pub fn ignored_findings(
             )),
         }
     }
+    // A later finding's first build has the earlier ones too, so each symptom needs only that build.
+    let mut latest = BTreeMap::new();
+    for ignored in &present {
+        let first = state.history(&ignored.id)?.into_iter().rfind(|it| !it.finding.ignored);
+        let own = (first.map(|first| first.campaign), ignored.first_build.clone());
+        let best = latest.entry(ignored.failure_type.clone()).or_insert(own.clone());
+        *best = own.max(best.clone());
+    }
+    for ignored in &mut present {
+        ignored.first_build.clone_from(&latest[&ignored.failure_type].1);
+    }
     Ok(present)
 }
 
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
-pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
-    let (oracle, mut present) = (jobs.oracle(build)?, Vec::new());
+/// Returns the CPU time of those runs.
+pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<Duration> {
+    let allowance = Arc::new(Allowance::default());
+    let oracle = jobs.oracle(build)?.within(allowance.clone());
+    let mut present = Vec::new();
     for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
         let mut declare = |symptom: &str, not_reproduced| {
             let (id, name, reason) =
@@ -76,7 +96,7 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
         }
     }
     goal.ignore_too(present);
-    Ok(())
+    Ok(allowance.used().1)
 }
 
 /// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.

@@ -68,9 +68,9 @@ pub(crate) fn run_in<S: System>(
 fn note_unchecked_history(outcome: &mut Outcome) {
     let first = outcome.ignored.iter().map(|first| &first.property);
     let mut ignored = first.chain(outcome.also_ignored.iter().map(|other| &other.property));
-    if ignored.any(|property| property == crate::registers::LINEARIZABILITY.0) {
-        let reason = "other violations of linearizability, which an ignored one may hide";
-        outcome.stats.insert([Catalog::EXCUSED, reason].concat(), 1);
+    if !outcome.cut_short && ignored.any(|property| property == crate::registers::LINEARIZABILITY.0)
+    {
+        outcome.stats.insert(Catalog::UNCHECKED_HISTORY.into(), 1);
         outcome.cut_short = true;
     }
 }

@@ -11,13 +11,13 @@ mod judging;
 
 use super::aims::{Sweep, near_catches};
 use super::comparison::{Comparison, Observed, Trial};
-use super::population::with_capped_load;
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
 use super::{Counterexample, Seeds, Source, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
+use crate::triage::vary::with_capped_load;
 use crate::triage::vary::{KeyedRng, forget_sites, vary};
 use crate::triage::{Difference, TriageError, shrink, timeline};
 use reprise_plan::{
