@@ -3,9 +3,9 @@
 
 use super::comparison::Trial;
 use crate::runner::Run;
-use crate::triage::vary::{call_counts, renumber};
+use crate::triage::vary::call_counts;
 use crate::triage::{Oracle, TriageError};
-use reprise_plan::{Action, CrashPoint, Fault, NodeId, Plan, Span, Target};
+use reprise_plan::{Action, CrashPoint, Fault, Plan, Span, Target};
 use std::ops::Range;
 
 /// How far each pass of [`near_catches`] moves a count. A [`Sweep`] tries each count under one luck only, so
@@ -21,8 +21,6 @@ const CRASH_POINTS: u32 = 32;
 
 #[derive(Clone)]
 pub(super) enum Place {
-    /// Each node's new number.
-    Nodes(Vec<NodeId>),
     /// What is added to these of the plan's counts of calls.
     Calls(Range<usize>, i32),
 }
@@ -30,7 +28,6 @@ pub(super) enum Place {
 impl Place {
     pub fn aim(&self, mut plan: Plan) -> Plan {
         match self {
-            Place::Nodes(nodes) => plan.faults.iter_mut().for_each(|it| renumber(it, nodes)),
             Place::Calls(which, more) => (call_counts(&mut plan).take(which.end).skip(which.start))
                 .for_each(|it| *it = it.saturating_add_signed(*more)),
         }
@@ -46,7 +43,7 @@ pub(super) fn groups_of_counts(plan: &Plan) -> Vec<(Range<usize>, u32)> {
 }
 
 /// A fault that strikes when and where it did in a run, but between two handlers.
-pub(super) fn timed(plan: &Plan, index: usize, run: &Run) -> Option<Fault> {
+pub(crate) fn timed(plan: &Plan, index: usize, run: &Run) -> Option<Fault> {
     let (effect, mut fault) =
         (run.outcome.as_ref()?.faults.get(index)?, plan.faults[index].clone());
     (fault.at, fault.on, fault.target) =
