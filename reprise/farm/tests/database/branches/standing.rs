@@ -147,7 +147,7 @@ fn a_standing_hunt_takes_a_commits_declarations_and_no_colleagues_options(databa
         let report = standing.goal.reporting();
         assert!(standing.owner == "lead" && report.properties.is_empty());
         let ignored = Vec::from_iter(report.ignore.into_iter().map(|it| it.symptom));
-        assert_eq!(ignored, ["a".into(), number.to_string()]);
+        assert_eq!(ignored, [number.to_string(), "a".into()]);
     }
 }
 
