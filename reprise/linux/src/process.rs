@@ -2,7 +2,7 @@
 
 use crate::kernel::{Kernel, Running};
 use crate::{EntryId, Image, Stack, User};
-use reprise_host::{Event, Host, Node, NodeId, SocketId};
+use reprise_host::{Event, Host, Node, NodeId, SocketId, Span};
 use std::collections::BTreeMap;
 
 /// How to start a process.
@@ -73,6 +73,12 @@ impl Process {
     /// Ends the connections that it has accepted, as if their clients had gone away.
     pub fn close_clients(&mut self, host: &mut dyn Host) {
         Running::handle(&mut self.0, host, |running| running.close_clients());
+    }
+
+    /// Has the timed waits that begin from now on end late, on a beat of about this length that all
+    /// machines share. Zero ends them on time.
+    pub fn set_beat(&mut self, beat: Span) {
+        self.0.beat = (beat.as_micros() * 1_000).checked_ilog2().map_or(0, |bits| 1 << bits);
     }
 
     /// Kills the commands with this tag, and all that they have started.

@@ -2,7 +2,7 @@
 //!
 //! Commands are named by their place in the description, which is also their processes' tag.
 
-use crate::description::{CommandKind as Kind, TestCommand};
+use crate::description::{CommandKind as Kind, MACHINES_MAX, TestCommand};
 use crate::loaded::loaded;
 use crate::pack::trial;
 use reprise::{NodeId, Rng, Span, Violation};
@@ -17,8 +17,11 @@ pub const SCHEDULE_MAX: u64 = 1 << 20;
 const START_EVERY: Span = Span::millis(250);
 const LOOK_EVERY: Span = Span::millis(50);
 /// A machine has room for eight programs. A command may have a child, and a shell script a pipeline.
-const AT_ONCE_MAX: usize = 3;
-const SHELLS_AT_ONCE_MAX: usize = 2;
+const USUAL_AT_ONCE: usize = 3;
+const USUAL_SHELLS_AT_ONCE: usize = 2;
+/// The setting that lets so many more commands run at once, in the room that absent machines leave.
+pub const AT_ONCE: &str = "more_test_commands";
+pub const AT_ONCE_MAX: u64 = 48;
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub enum Phase {
@@ -50,6 +53,8 @@ pub struct Composer {
     has_last: bool,
     repeated: Vec<usize>,
     running: Vec<usize>,
+    /// How many more than usual each machine may run at once.
+    more_at_once: usize,
     /// How many have started, after the first.
     pub started: u64,
 }
@@ -68,6 +73,14 @@ pub fn command(place: usize) -> &'static TestCommand {
 
 pub fn has_commands(machine: NodeId) -> bool {
     loaded().description.test_commands.iter().any(|it| it.machine == machine)
+}
+
+/// For each machine with commands, how many machines' room no other uses. Spares and the operator
+/// need some too.
+fn spare_machines() -> usize {
+    let machines = (0..loaded().description.machines.len() as u8).map(NodeId);
+    let unused = MACHINES_MAX.saturating_sub(machines.len() + 2);
+    unused / machines.filter(|&machine| has_commands(machine)).count()
 }
 
 fn is_driver(place: usize) -> bool {
@@ -103,7 +116,7 @@ pub fn covering_schedules() -> u64 {
 }
 
 impl Composer {
-    pub fn new(schedule: u64) -> Composer {
+    pub fn new(schedule: u64, more_at_once: u64) -> Composer {
         let templates = templates();
         let Some(round) = schedule.checked_div(templates.len() as u64) else {
             return Composer::default();
@@ -124,6 +137,7 @@ impl Composer {
             chosen_singleton,
             has_last,
             repeated,
+            more_at_once: more_at_once as usize,
             ..Composer::default()
         }
     }
@@ -211,7 +225,9 @@ impl Composer {
             Phase::Encore { .. } => self.singleton.take_if(is_own),
             Phase::Driving => {
                 let wait = self.start_some(machine, &mut orders, choose).err();
-                orders.ask_again_after = wait.unwrap_or(START_EVERY);
+                // A crowd is followed by a longer rest, so that starts are no more frequent.
+                let crowds = orders.start.len().div_ceil(USUAL_AT_ONCE).max(1);
+                orders.ask_again_after = wait.unwrap_or(START_EVERY * crowds as u64);
                 None
             }
             Phase::Ending { .. } => {
@@ -245,7 +261,8 @@ impl Composer {
             Vec::from_iter(all.iter().copied().filter(|&it| command(it).machine == machine))
         };
         let has_shell = on_machine(&self.repeated).iter().any(|&it| command(it).is_shell_script);
-        let most = if has_shell { SHELLS_AT_ONCE_MAX } else { AT_ONCE_MAX };
+        let usual = if has_shell { USUAL_SHELLS_AT_ONCE } else { USUAL_AT_ONCE };
+        let most = usual + self.more_at_once.min(usual * spare_machines());
         let (own, room) = (on_machine(&self.repeated), most - on_machine(&self.running).len());
         if own.is_empty() || room == 0 {
             return Ok(());

@@ -8,6 +8,9 @@ use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 
+/// How many nodes, clients and final commands a system can have in all.
+pub const MACHINES_MAX: usize = 16;
+
 /// A file's contents, by their place in the bundle's list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlobId(pub usize);

@@ -38,6 +38,9 @@ const COMPOSER_TIMER: TimerId = TimerId(1);
 const COMPOSER_THREAD: u32 = u32::MAX;
 const STATUS_RETRY: Span = Span::millis(20);
 
+/// The setting that makes client programs wake together.
+pub const CLIENT_BEAT: &str = "client_beat_us";
+
 /// What the checks leave for the nodes to act on, since only a node has a host.
 #[derive(Default)]
 pub struct Pending {
@@ -50,6 +53,8 @@ pub struct Pending {
     pub finished: BTreeSet<NodeId>,
     /// The final phase comes no sooner than this after the boot.
     pub planned_length: Span,
+    /// The beat on which clients wake. It is zero until the system is ready, and in the calm.
+    pub client_beat: Span,
     pub final_phase: Option<FinalPhase>,
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
@@ -290,6 +295,9 @@ impl ProgramNode {
         let Some(process) = &self.process else { return };
         if must_stop {
             return host.exit(format_args!("stopped for the final commands"));
+        }
+        if is_client(self.node) {
+            process.borrow_mut().set_beat(self.pending.borrow().client_beat);
         }
         act(&mut process.borrow_mut(), host);
         self.hit_probes(host);

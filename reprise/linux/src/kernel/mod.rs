@@ -8,6 +8,7 @@ mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
+mod beat;
 mod code_reads;
 mod cpuid;
 mod deadlock;
@@ -87,6 +88,8 @@ pub(crate) struct Kernel {
     pub threads: Slab<Box<Thread>>,
     pub io: Io,
     pub clock: Clock,
+    /// If not zero, timed waits end on multiples of so many nanoseconds. It is a power of two.
+    pub beat: u64,
     /// The thread that is running, and its process.
     pub current: ThreadId,
     pub current_process: ProcessId,
@@ -208,6 +211,8 @@ pub(crate) struct Unfinished {
     deadline: Option<u64>,
     /// The clock, and the time on it, for which the deadline stands.
     absolute_time: Option<(i32, u64)>,
+    /// How long after that its thread is to wake.
+    lateness: u64,
     /// How many bytes it has written so far.
     pub progress: usize,
     /// The clock's reading when its timeout is over, if the deadline has been rounded.
@@ -316,6 +321,7 @@ impl Kernel {
             threads: Slab::default(),
             io: Io::new(machine(host), luck),
             clock: Clock::default(),
+            beat: 0,
             current: 0,
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),

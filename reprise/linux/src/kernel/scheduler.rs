@@ -406,6 +406,7 @@ impl Running<'_> {
         (thread.busy_slices, thread.yields, thread.computation) = Default::default();
         self.note_wait_of_borrower();
         self.stretch_short_sleep();
+        self.wake_on_the_beat();
         if matches!(wait, Wait::Futex { .. }) {
             self.check_for_lock_cycle();
         }

@@ -6,9 +6,10 @@ use super::machine::{Contents, absolute, machine};
 use super::roots::{COMMON, Roots};
 use super::{PackError, placeholders};
 use crate::bundle::Blobs;
-use crate::composer::{SCHEDULE, SCHEDULE_MAX};
-use crate::description::{BlobId, Description, Machine, Trial};
+use crate::composer::{AT_ONCE, AT_ONCE_MAX, SCHEDULE, SCHEDULE_MAX};
+use crate::description::{BlobId, Description, MACHINES_MAX, Machine, Trial};
 use crate::finally;
+use crate::node::CLIENT_BEAT;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use crate::tester_files;
 use reprise::Setting;
@@ -24,8 +25,9 @@ const NO_LOAD: &str =
 const QUICK_START: Span = Span::millis(500);
 /// The other runs have faults from the boot on, since a first start has bugs of its own.
 const WAITING_PERCENT: u32 = 90;
+/// Some things happen only once a minute, such as a checkpoint or the end of a session.
+const LONG_RUNS: &str = "[variants.minutes]\nshare = 4\nduration = '180s'";
 const STEERING: &str = "workload.steered_percent = 60";
-const MACHINES_MAX: usize = 16;
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
 pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Contents), PackError> {
@@ -336,6 +338,16 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
     }
     if has_test_commands {
         overlay(&mut profile, table(&format!("settings.{SCHEDULE}.range = [0, {SCHEDULE_MAX}]")));
+        let crowds = format!("settings.{AT_ONCE} = {{ range = [3, {AT_ONCE_MAX}], percent = 25 }}");
+        overlay(&mut profile, table(&crowds));
+    }
+    // The check of service times the clients' calls, and would count their lateness too.
+    if !file.client.is_empty() && file.service.is_none() {
+        let beat = format!("settings.{CLIENT_BEAT} = {{ range = [20000, 300000], percent = 50 }}");
+        overlay(&mut profile, table(&beat));
+    }
+    if !file.profile.contains_key("duration") {
+        overlay(&mut profile, table(LONG_RUNS));
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));

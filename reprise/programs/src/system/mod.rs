@@ -15,7 +15,7 @@ use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, thread
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode};
+use crate::node::{CLIENT_BEAT, Pending, ProgramNode};
 use crate::pack::trial;
 use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
 use crate::redis;
@@ -47,6 +47,8 @@ pub struct Programs {
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
+    is_calm: bool,
+    client_beat: Span,
     /// Whether the plan holds the clients back, so that they are not to blame for doing little.
     is_held_back: bool,
     readiness: Readiness,
@@ -89,6 +91,8 @@ impl System for Programs {
             // Only the driver turns this on, for one run. See journal/doubted-failures.md.
             setting(Departure::WATCH_FOR_SET_UP, 0, 0, 1),
             setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
+            setting(composer::AT_ONCE, 0, 0, composer::AT_ONCE_MAX),
+            setting(CLIENT_BEAT, 0, 0, 1_000_000),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
@@ -131,7 +135,8 @@ impl System for Programs {
                 .speaking(redis::encode, redis::parse)
                 .with_outputs(redis::output_of)
         });
-        let composer = Composer::new(setup.settings[composer::SCHEDULE]);
+        let composer =
+            Composer::new(setup.settings[composer::SCHEDULE], setup.settings[composer::AT_ONCE]);
         let readiness = Readiness::new(setup, composer.is_setting_up());
         let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
         Ok(Programs {
@@ -151,6 +156,8 @@ impl System for Programs {
             stray_lines: StrayLines::default(),
             liveness: Liveness::new(setup),
             is_live: false,
+            is_calm: false,
+            client_beat: Span::micros(setup.settings[CLIENT_BEAT]),
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             departures: Departures::default(),
@@ -234,6 +241,7 @@ impl System for Programs {
             }
         }
         let checked = self.readiness.drive(clients, &event);
+        self.is_calm |= matches!(event, ClientEvent::Calm);
         self.release_those_who_wait();
         if matches!(event, ClientEvent::Calm) && self.is_judged_by_test_commands() {
             let composer = &mut self.pending.borrow_mut().composer;
@@ -444,8 +452,10 @@ fn describe_bytes(bytes: &[u8]) -> String {
 impl Programs {
     /// Lets machines and test commands start, if what they wait for has happened.
     fn release_those_who_wait(&mut self) {
-        let Pending { unready, composer: Composer { phase, .. }, .. } =
+        let Pending { unready, composer: Composer { phase, .. }, client_beat, .. } =
             &mut *self.pending.borrow_mut();
+        let has_beat = self.readiness.is_ready() && !self.is_calm;
+        *client_beat = if has_beat { self.client_beat } else { Span::ZERO };
         if !unready.is_empty() {
             *unready = self.readiness.awaited_machines();
         }

@@ -1,17 +1,19 @@
 //! Conditions that hold through much of a new plan, behind its other faults.
 
 use super::{Mutator, is_event};
+use crate::profile::Range;
 use reprise_plan::{Action, Burst, Chance, FaultKind, Pick, Span, Target};
 
 const BUGGIFY_PERCENT: u32 = 60;
 const SITES_MAX: u64 = 30;
 const ECHOES_PERCENT: u32 = 40;
+const SLOW_THREADS_PERCENT: u32 = 40;
 const LULLS_PERCENT: u32 = 45;
 /// Longer than a short plan's faults go on, in reaction times.
 const THROUGHOUT: u64 = 100;
 
 impl Mutator<'_> {
-    /// Perhaps adds buggify sites, echoes and lulls to a plan that has its other faults.
+    /// Perhaps adds buggify sites, echoes, lulls and slow threads to a plan that has its other faults.
     pub fn add_backdrop(&mut self) {
         if self.rng.percent(LULLS_PERCENT) {
             let first = self.plan.faults.iter().filter(|it| is_event(it)).map(|it| it.at).min();
@@ -26,6 +28,26 @@ impl Mutator<'_> {
         if self.rng.percent(ECHOES_PERCENT) {
             self.add_echoes();
         }
+        if self.kinds.contains(&FaultKind::ThreadStall) && self.rng.percent(SLOW_THREADS_PERCENT) {
+            let last = self.plan.faults.iter().map(|fault| fault.at).max().unwrap_or_default();
+            self.add_slow_threads(last + self.reaction_time());
+        }
+    }
+
+    /// Stalls threads so often that computing takes time beside IO, and a woken thread runs late. Their
+    /// work then overlaps as on a busy machine. See journal/pace.md.
+    fn add_slow_threads(&mut self, until: Span) {
+        let rule = &self.rules().faults[&FaultKind::ThreadStall];
+        let often =
+            Range { low: rule.per_million.low.max(rule.per_million.high / 20), ..rule.per_million };
+        let long = Range { low: rule.by.low.max(rule.by.high / 20), ..rule.by };
+        let per_million = Chance(often.log_uniform(&mut self.rng));
+        let by = crate::expand::rounded(long.log_uniform(&mut self.rng));
+        self.add_throughout(
+            (Span::ZERO, until),
+            Target::All,
+            Action::ThreadStall { per_million, by },
+        );
     }
 
     fn add_echoes(&mut self) {
@@ -65,7 +87,7 @@ impl Mutator<'_> {
         let is_burst = |it: &&Burst| it.rate > self.rules().load_windows.rate.high;
         let count = self.plan.workload.bursts.iter().filter(is_burst).count();
         if count < bursts.count.high as usize {
-            let lengths = crate::profile::Range { low: bursts.lasts.low / 20, ..bursts.lasts };
+            let lengths = Range { low: bursts.lasts.low / 20, ..bursts.lasts };
             let lasts = lengths.often_high(high_percent, &mut self.rng);
             let rate = bursts.rate.log_uniform(&mut self.rng);
             self.plan.workload.bursts.push(Burst::new(at, lasts, rate));
