@@ -75,10 +75,9 @@ impl Process {
         Running::handle(&mut self.0, host, |running| running.close_clients());
     }
 
-    /// Has the timed waits that begin from now on end late, on a beat of about this length that all
-    /// machines share. Zero ends them on time.
-    pub fn set_beat(&mut self, beat: Span) {
-        self.0.beat = (beat.as_micros() * 1_000).checked_ilog2().map_or(0, |bits| 1 << bits);
+    /// From now on, has some of its threads run up to this much late after a wait.
+    pub fn set_lateness(&mut self, most: Span) {
+        self.0.lateness_max = most.as_micros() * 1_000;
     }
 
     /// Kills the commands with this tag, and all that they have started.

@@ -3,6 +3,7 @@
 
 use crate::checks::recovery::Witness;
 use crate::checks::replies::UsualReplies;
+use crate::clients::ReadyMade;
 use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
 use serde::{Deserialize, Serialize};
@@ -25,7 +26,7 @@ pub struct Description {
     pub roots: BlobId,
     /// The executables and libraries that runs are expected to load.
     pub code: Vec<Code>,
-    pub redis: Option<RedisClients>,
+    pub ready_made: Option<ReadyMade>,
     pub service: Option<crate::checks::service::Promise>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,
@@ -47,6 +48,8 @@ pub struct Description {
     pub must_reach: Option<Vec<String>>,
     /// What the user has given that runs do without.
     pub unused: Vec<UnusedInput>,
+    /// The dependencies whose crashes are counted, and are no findings.
+    pub ignore_crashes_in: Vec<String>,
     /// If given, the only types of exception that a program may log.
     pub expected_exceptions: Option<Vec<String>>,
     /// The programs' own settings, which each plan may give other values.
@@ -127,6 +130,8 @@ pub struct Trial {
     pub chose: bool,
     /// The shapes of the errors that they logged, which are therefore harmless.
     pub usual_errors: BTreeSet<String>,
+    #[serde(skip)]
+    pub answers: crate::clients::Answers,
     /// The test commands that have run.
     #[serde(skip)]
     pub commands: BTreeSet<usize>,
@@ -287,45 +292,5 @@ impl<C> OperatorStep<C> {
             target: self.target.clone(),
             must_finish: self.must_finish,
         })
-    }
-}
-
-/// The `[redis]` table.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct RedisClients {
-    pub port: u16,
-    /// The clients use only this many nodes, from the first. By default they use all.
-    pub nodes: Option<u8>,
-    pub password: Option<String>,
-    /// Values are padded to this length, so that logs and tables fill up sooner.
-    pub value_bytes: usize,
-    pub swap: Option<SwapCommand>,
-    /// The first words of the errors that mean that a command had no effect.
-    pub refusals: Vec<String>,
-}
-
-/// How the clients write a key only if it holds the value that they expect.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum SwapCommand {
-    /// A Lua script.
-    Eval,
-    /// `GET` and `SET ... IFEQ` in one transaction.
-    Ifeq,
-}
-
-impl Default for RedisClients {
-    fn default() -> RedisClients {
-        let refusals = "CLUSTERDOWN EXECABORT LOADING MASTERDOWN MISCONF MOVED NOAUTH NOLEASE NOREPLICAS \
-                        READONLY TRYAGAIN UNAVAILABLE";
-        RedisClients {
-            port: 6379,
-            nodes: None,
-            password: None,
-            value_bytes: 0,
-            swap: None,
-            refusals: refusals.split_whitespace().map(String::from).collect(),
-        }
     }
 }

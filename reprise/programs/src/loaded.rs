@@ -58,8 +58,8 @@ pub fn load(bundle: Bundle, image: Image) {
         });
         entries.collect()
     };
-    let client_port = |node| match &description.redis {
-        Some(redis) if redis.nodes.is_none_or(|count| node < count) => redis.port,
+    let client_port = |node| match &description.ready_made {
+        Some(clients) if clients.nodes().is_none_or(|count| node < count) => clients.port(),
         _ => CLOSED_PORT,
     };
     // These names live as long as the process, as those of the macros' sites do.

@@ -6,12 +6,13 @@
 //!
 //! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
 //! - `system` runs the description, with a `node` for each process, and no faults until `readiness`.
-//! - `checks` check what the programs print and how they end, and `redis` has ready-made clients.
+//! - `checks` check what the programs print and how they end, and `clients` has ready-made clients.
 //! - `finally` has the commands that give their own verdicts at the end.
 //! - `roles` finds the leader, and `composer` schedules the commands of an Antithesis test template.
 
 mod bundle;
 mod checks;
+mod clients;
 mod composer;
 mod description;
 mod finally;
@@ -19,7 +20,6 @@ mod loaded;
 mod node;
 mod pack;
 mod readiness;
-mod redis;
 mod roles;
 mod runbook;
 mod system;

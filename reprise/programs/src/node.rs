@@ -38,8 +38,8 @@ const COMPOSER_TIMER: TimerId = TimerId(1);
 const COMPOSER_THREAD: u32 = u32::MAX;
 const STATUS_RETRY: Span = Span::millis(20);
 
-/// The setting that makes client programs wake together.
-pub const CLIENT_BEAT: &str = "client_beat_us";
+/// The setting that lets the threads of client programs run late after a wait.
+pub const CLIENT_LATENESS: &str = "client_lateness_us";
 
 /// What the checks leave for the nodes to act on, since only a node has a host.
 #[derive(Default)]
@@ -53,8 +53,8 @@ pub struct Pending {
     pub finished: BTreeSet<NodeId>,
     /// The final phase comes no sooner than this after the boot.
     pub planned_length: Span,
-    /// The beat on which clients wake. It is zero until the system is ready, and in the calm.
-    pub client_beat: Span,
+    /// How late the threads of clients may be. It is zero until the system is ready, and in the calm.
+    pub client_lateness: Span,
     pub final_phase: Option<FinalPhase>,
     /// Whether the operator's latest tool has exited with success.
     pub tool_has_succeeded: bool,
@@ -297,7 +297,7 @@ impl ProgramNode {
             return host.exit(format_args!("stopped for the final commands"));
         }
         if is_client(self.node) {
-            process.borrow_mut().set_beat(self.pending.borrow().client_beat);
+            process.borrow_mut().set_lateness(self.pending.borrow().client_lateness);
         }
         act(&mut process.borrow_mut(), host);
         self.hit_probes(host);

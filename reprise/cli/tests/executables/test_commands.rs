@@ -64,6 +64,24 @@ fn each_kind_of_command_runs_when_it_should_and_its_status_is_a_verdict() {
 }
 
 #[test]
+fn dozens_of_commands_can_run_at_once() {
+    let script = "#!/bin/sh\n: >p.$$; set -- p.*; [ $# -lt 24 ] || exit 24; sleep 60; rm p.$$";
+    let workdir = with_commands([("a/parallel_driver_p", script.to_string())]);
+    let mut plan = run(&workdir, 0, "plan 1");
+    plan["faults"] = serde_json::json!([]);
+    for (more, status) in [(0, 0), (48, 1)] {
+        plan["settings"]["more_test_commands"] = more.into();
+        workdir.write("plan.json", &plan.to_string());
+        let violation = run(&workdir, status, "replay plan.json")["violation"].take();
+        assert_eq!(
+            violation["symptom"] == "a/parallel_driver_p status 24",
+            more > 0,
+            "{violation}"
+        );
+    }
+}
+
+#[test]
 fn a_template_that_cannot_work_is_refused() {
     let (driver, script) = ("a/anytime_a", "#!/bin/sh\n");
     for (commands, naming) in [

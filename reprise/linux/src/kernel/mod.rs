@@ -8,7 +8,6 @@ mod access_stalls;
 mod address_hints;
 mod approximations;
 mod arguments;
-mod beat;
 mod code_reads;
 mod cpuid;
 mod deadlock;
@@ -88,8 +87,8 @@ pub(crate) struct Kernel {
     pub threads: Slab<Box<Thread>>,
     pub io: Io,
     pub clock: Clock,
-    /// If not zero, timed waits end on multiples of so many nanoseconds. It is a power of two.
-    pub beat: u64,
+    /// How many nanoseconds a thread may be late after a wait.
+    pub lateness_max: u64,
     /// The thread that is running, and its process.
     pub current: ThreadId,
     pub current_process: ProcessId,
@@ -211,8 +210,6 @@ pub(crate) struct Unfinished {
     deadline: Option<u64>,
     /// The clock, and the time on it, for which the deadline stands.
     absolute_time: Option<(i32, u64)>,
-    /// How long after that its thread is to wake.
-    lateness: u64,
     /// How many bytes it has written so far.
     pub progress: usize,
     /// The clock's reading when its timeout is over, if the deadline has been rounded.
@@ -321,7 +318,7 @@ impl Kernel {
             threads: Slab::default(),
             io: Io::new(machine(host), luck),
             clock: Clock::default(),
-            beat: 0,
+            lateness_max: 0,
             current: 0,
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),

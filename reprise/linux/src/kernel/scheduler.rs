@@ -183,6 +183,7 @@ impl Running<'_> {
     fn run_current(&mut self) -> bool {
         self.note_activity();
         let mut in_call = self.thread().call.is_some();
+        let mut has_waited = in_call;
         self.arena.processor.allow_turns(TURNS_PER_SLICE);
         loop {
             if in_call {
@@ -201,6 +202,9 @@ impl Running<'_> {
                 }
                 self.scheduler.slice -= 1;
                 self.scheduler.until_fault -= 1;
+                if std::mem::take(&mut has_waited) && self.wakes_late() {
+                    return false;
+                }
             }
             if self.scheduler.until_fault == 0 && self.strike() {
                 return self.thread().wait.is_none();
@@ -317,6 +321,26 @@ impl Running<'_> {
         result
     }
 
+    /// Called when the current thread's wait has ended. Says whether it must now wait for a processor.
+    /// See journal/pace.md.
+    fn wakes_late(&mut self) -> bool {
+        /// Each thread has one of these chances in 16 for life, so quick threads overtake slow ones.
+        const CHANCES: [u64; 4] = [0, 1, 4, 12];
+        let most = self.lateness_max;
+        // A fault that is due at this point must not be passed over.
+        if most == 0 || self.scheduler.until_fault == 0 {
+            return false;
+        }
+        let ordinal = self.thread().ordinal.to_le_bytes();
+        let nature = xxhash_rust::xxh3::xxh3_64_with_seed(&ordinal, self.listing_seed);
+        let luck = self.machine().scheduling_luck();
+        let is_late = luck % 16 < CHANCES[nature as usize % CHANCES.len()];
+        if is_late {
+            self.deschedule(1 + luck / 16 % most);
+        }
+        is_late
+    }
+
     /// Applies the fault that is due at this preemption point. Says whether the thread stops.
     #[cold]
     fn strike(&mut self) -> bool {
@@ -406,7 +430,6 @@ impl Running<'_> {
         (thread.busy_slices, thread.yields, thread.computation) = Default::default();
         self.note_wait_of_borrower();
         self.stretch_short_sleep();
-        self.wake_on_the_beat();
         if matches!(wait, Wait::Futex { .. }) {
             self.check_for_lock_cycle();
         }

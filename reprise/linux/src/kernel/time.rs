@@ -1,6 +1,6 @@
 //! Clocks, sleeping and timers. Times are nanoseconds on the node's monotonic clock.
 
-use super::{Answer, Kernel, Running, Unfinished, Wait, fail, machine};
+use super::{Answer, Kernel, Running, Wait, fail, machine};
 use crate::errno::{EINVAL, Result};
 use crate::sys::switch::Processor;
 use reprise_host::{Span, TimerId};
@@ -48,11 +48,6 @@ impl Clock {
 
     pub fn wall(&self) -> u64 {
         self.reading.wrapping_add(self.wall_offset)
-    }
-
-    /// What the wall clock will show at a time, unless it is stepped.
-    pub(super) fn wall_at(&self, time: u64) -> u64 {
-        time.wrapping_add(self.wall_offset)
     }
 
     pub fn wall_at_boot(&self) -> u64 {
@@ -316,9 +311,8 @@ impl Running<'_> {
         self.clock.timer_due = None;
         let Kernel { threads, clock, .. } = &mut *self.kernel;
         for (_, thread) in threads.iter_mut().filter(|(_, it)| it.wakes_at != NEVER) {
-            if let Some(Unfinished { absolute_time: Some((on, time)), lateness, .. }) = thread.call
-            {
-                thread.wakes_at = thread.wakes_at.min(clock.at(on, time.saturating_add(lateness)));
+            if let Some((on, time)) = thread.call.as_ref().and_then(|call| call.absolute_time) {
+                thread.wakes_at = thread.wakes_at.min(clock.at(on, time));
             }
         }
         self.wake_overdue();

@@ -198,7 +198,7 @@ impl Liveness {
                 ..Violation::new(LIVENESS.0, symptom, summary)
             });
         }
-        if loaded().description.redis.is_some() {
+        if loaded().description.ready_made.is_some() {
             return Ok(());
         }
         if let Some(template) = self.driving_template.filter(|_| calls.is_empty()) {

@@ -3,6 +3,7 @@
 pub mod assertions;
 pub mod computations;
 pub mod departures;
+pub mod dependencies;
 pub mod disk_model;
 mod exceptions;
 mod excuses;

@@ -6,10 +6,12 @@ use super::machine::{Contents, absolute, machine};
 use super::roots::{COMMON, Roots};
 use super::{PackError, placeholders};
 use crate::bundle::Blobs;
+use crate::checks::dependencies;
+use crate::clients::{READ_BACK, ReadyMade};
 use crate::composer::{AT_ONCE, AT_ONCE_MAX, SCHEDULE, SCHEDULE_MAX};
 use crate::description::{BlobId, Description, MACHINES_MAX, Machine, Trial};
 use crate::finally;
-use crate::node::CLIENT_BEAT;
+use crate::node::CLIENT_LATENESS;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use crate::tester_files;
 use reprise::Setting;
@@ -27,6 +29,8 @@ const QUICK_START: Span = Span::millis(500);
 const WAITING_PERCENT: u32 = 90;
 /// Some things happen only once a minute, such as a checkpoint or the end of a session.
 const LONG_RUNS: &str = "[variants.minutes]\nshare = 4\nduration = '180s'";
+/// With few keys, a lost write is overwritten before anybody reads it.
+const MANY_KEYS: &str = "workload.keys = [2, 96]";
 const STEERING: &str = "workload.steered_percent = 60";
 const DEFAULT_PROFILE: &str = include_str!("default_profile.toml");
 
@@ -45,16 +49,22 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
              in all; this has {nodes} nodes and {clients} clients and final commands"
         )));
     }
-    let redis_nodes = file.redis.as_ref().and_then(|redis| redis.nodes);
-    if redis_nodes.is_some_and(|count| !(1..=nodes).contains(&count.into())) {
-        return Err(PackError::Invalid(format!("redis.nodes must be from 1 to {nodes}")));
-    }
+    let ready_made = match &file.ready_made()[..] {
+        [] => None,
+        [one] => one.check(nodes).map(|()| Some(one.clone())).map_err(PackError::Invalid)?,
+        _ => return Err(PackError::invalid("give only one of [redis], [http] and [sql]")),
+    };
     check_phases(&file)?;
     let is_no_type = |name: &&String| name.is_empty() || name.contains([' ', '*']);
     if let Some(name) = file.expected_exceptions.iter().flatten().find(is_no_type) {
         return Err(PackError::Invalid(format!(
             "`{name}` in `expected_exceptions` must be the name of a type, such as `TimeoutError`"
         )));
+    }
+    if file.ignore_crashes_in.iter().any(|name| !name.contains(char::is_alphabetic)) {
+        return Err(PackError::invalid(
+            "each of `ignore_crashes_in` must name a crate, a package or a path",
+        ));
     }
     check_promises(&file)
         .map_err(|problem| PackError::Invalid(format!("[promises]: {problem}")))?;
@@ -147,12 +157,13 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
             .collect(),
         profile: profile(&file, versions > 1, !test_commands.is_empty()),
         test_commands,
-        redis: file.redis,
+        ready_made,
         service: file.service,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,
         must_reach: file.must_reach,
         unused,
+        ignore_crashes_in: file.ignore_crashes_in,
         expected_exceptions: file.expected_exceptions,
         warm_up: file.warm_up,
         setup_complete: file.setup_complete.or(awaits_sdk),
@@ -196,11 +207,13 @@ fn check_promises(file: &SystemFile) -> Result<(), String> {
             "`{name}` in `may_lose.of` is no fault; they are {}",
             kinds.join(", ")
         ));
-    } else if file.redis.is_some() && (promises.registers.is_some() || promises.may_lose.is_some())
+    } else if let Some(table) = file.ready_made().first().map(ReadyMade::name)
+        && (promises.registers.is_some() || promises.may_lose.is_some())
     {
-        return Err("the clients of [redis] always demand linearizability; for `registers` or \
-                    `may_lose`, replace them with a [[client]] that prints its history"
-            .into());
+        return Err(format!(
+            "the clients of [{table}] always demand linearizability; for `registers` or \
+             `may_lose`, replace them with a [[client]] that prints its history"
+        ));
     } else if !promises.own_verbs.is_empty() && file.finally.iter().all(|it| it.count == 0) {
         return Err("nothing checks `own_verbs`; add a [[finally]] command that does".into());
     }
@@ -332,19 +345,31 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
         // That setting describes a tear within a sector, and would otherwise have no effect.
         overlay(&mut profile, table("settings.tear_bytes = 1"));
     }
-    if file.redis.is_none() {
+    if file.ready_made().is_empty() {
         // Client programs make their own load.
         overlay(&mut profile, table(NO_LOAD));
+    } else {
+        overlay(
+            &mut profile,
+            table(&format!("settings.{READ_BACK} = {{ range = 1, percent = 80 }}")),
+        );
+    }
+    if file.http.is_some() || file.sql.is_some() {
+        overlay(&mut profile, table(MANY_KEYS));
     }
     if has_test_commands {
         overlay(&mut profile, table(&format!("settings.{SCHEDULE}.range = [0, {SCHEDULE_MAX}]")));
         let crowds = format!("settings.{AT_ONCE} = {{ range = [3, {AT_ONCE_MAX}], percent = 25 }}");
         overlay(&mut profile, table(&crowds));
     }
-    // The check of service times the clients' calls, and would count their lateness too.
-    if !file.client.is_empty() && file.service.is_none() {
-        let beat = format!("settings.{CLIENT_BEAT} = {{ range = [20000, 300000], percent = 50 }}");
-        overlay(&mut profile, table(&beat));
+    // The check of service would count the clients' lateness too, and a list of faults rules out stalls.
+    if !file.client.is_empty()
+        && file.service.is_none()
+        && !file.profile.contains_key("only_faults")
+    {
+        let rule =
+            format!("settings.{CLIENT_LATENESS} = {{ range = [3000, 100000], percent = 60 }}");
+        overlay(&mut profile, table(&rule));
     }
     if !file.profile.contains_key("duration") {
         overlay(&mut profile, table(LONG_RUNS));
@@ -361,7 +386,24 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
         overlay(&mut profile, table(&rule));
     }
     overlay(&mut profile, file.profile.clone());
+    if !file.ignore_crashes_in.is_empty() {
+        overlay(&mut profile, ignored_symptoms(file));
+    }
     profile.to_string()
+}
+
+/// The profile's own list, and the symptoms of the dependencies that are put aside.
+fn ignored_symptoms(file: &SystemFile) -> Table {
+    let own = file.profile.get("report").and_then(|report| report.get("ignore")?.as_array());
+    let mut ignored = own.cloned().unwrap_or_default();
+    for name in &file.ignore_crashes_in {
+        let symptom = dependencies::symptom(name);
+        ignored.extend(dependencies::PROPERTIES.map(|property| {
+            let symptom = symptom.as_str();
+            Value::from(toml::toml! { property = property  symptom = symptom })
+        }));
+    }
+    toml::toml! { [report] ignore = ignored }
 }
 
 fn overlay(below: &mut Table, above: Table) {

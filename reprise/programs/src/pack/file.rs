@@ -1,6 +1,6 @@
 //! The user's TOML file, as `docs/reprise/executables.md` describes it.
 
-use crate::description::RedisClients;
+use crate::clients::{HttpClients, ReadyMade, RedisClients, SqlClients};
 use crate::unused::UnusedInput;
 use reprise_host::Span;
 use serde::Deserialize;
@@ -34,6 +34,8 @@ pub struct SystemFile {
     #[serde(default)]
     pub also_uses: Vec<String>,
     pub redis: Option<RedisClients>,
+    pub http: Option<Box<HttpClients>>,
+    pub sql: Option<SqlClients>,
     pub service: Option<crate::checks::service::Promise>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]
@@ -69,6 +71,9 @@ pub struct SystemFile {
     pub may_not_reach: Vec<String>,
     /// The messages of the assertions that a hunt must hit, for an SDK that does not list them.
     pub must_reach: Option<Vec<String>>,
+    /// The dependencies whose crashes are put aside.
+    #[serde(default)]
+    pub ignore_crashes_in: Vec<String>,
     /// What a compose file has that cannot be said here.
     #[serde(skip)]
     pub unused: Vec<UnusedInput>,
@@ -84,6 +89,13 @@ pub struct SystemFile {
 }
 
 impl SystemFile {
+    /// Its tables of ready-made clients. It may have only one.
+    pub fn ready_made(&self) -> Vec<ReadyMade> {
+        let redis = self.redis.clone().map(ReadyMade::Redis);
+        let others = [self.http.clone().map(ReadyMade::Http), self.sql.clone().map(ReadyMade::Sql)];
+        redis.into_iter().chain(others.into_iter().flatten()).collect()
+    }
+
     /// The tables that describe machines, in the order in which those are numbered.
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
         self.node.iter().chain(&self.client).chain(&self.finally)

@@ -16,6 +16,7 @@ use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::readiness::stated_conditions;
 use crate::system::Programs;
+use reprise::registers::LINEARIZABILITY;
 use reprise::{Inspector, NodeId, Profile, Span};
 use reprise_plan::{Outcome, Plan, Seed, Violation};
 use serde::{Deserialize, Serialize};
@@ -203,6 +204,13 @@ fn learn_families(run_with_other_luck: impl FnOnce()) {
 }
 
 fn check(outcome: Outcome) -> Result<(), PackError> {
+    // A run that ended early may not have given each template its chance.
+    let is_whole = |violation: &Violation| {
+        [liveness::LIVENESS.0, LINEARIZABILITY.0].contains(&&*violation.property)
+    };
+    if outcome.violation.as_ref().is_none_or(is_whole) {
+        note(|trial| trial.answers.check()).transpose().map_err(PackError::Invalid)?;
+    }
     if outcome.violation.is_none() {
         note(|trial| super::roles::check_trial(&loaded().description, trial)).transpose()?;
     }

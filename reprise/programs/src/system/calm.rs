@@ -89,7 +89,7 @@ impl Programs {
     /// A run that fails anyway need not wait for them.
     pub(super) fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
         let description = &loaded().description;
-        if description.redis.is_some()
+        if description.ready_made.is_some()
             || description.machines.len() > description.nodes.into()
             || !self.history.history().calls().is_empty()
         {

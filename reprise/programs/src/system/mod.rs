@@ -11,14 +11,14 @@ use crate::checks::exits::Exits;
 use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
+use crate::checks::{assertions, dependencies, disk_model, flushing, keys, steps, stops, threads};
+use crate::clients::{self, READ_BACK, ReadyMade};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
-use crate::node::{CLIENT_BEAT, Pending, ProgramNode};
+use crate::node::{CLIENT_LATENESS, Pending, ProgramNode};
 use crate::pack::trial;
 use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
-use crate::redis;
 use crate::runbook::{Guest, OPERATOR};
 use crate::unused::UnusedInput;
 use reprise::history::Recorder;
@@ -48,11 +48,12 @@ pub struct Programs {
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
     is_calm: bool,
-    client_beat: Span,
+    client_lateness: Span,
     /// Whether the plan holds the clients back, so that they are not to blame for doing little.
     is_held_back: bool,
     readiness: Readiness,
-    redis: Option<RegisterClients>,
+    ready_made: Option<RegisterClients>,
+    reads_back: bool,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
     departures: Departures,
@@ -82,24 +83,25 @@ impl System for Programs {
             // This rules out findings that ext4 and XFS cannot give, so turn it on if you run only on
             // those. It is off because btrfs can give them. See journal/real-servers-checked.md.
             setting("names_keep_order", 0, 0, 1),
-            // The profile turns the next three on. They are off here so that a saved plan which names
+            // The profile turns the next four on. They are off here so that a saved plan which names
             // none keeps its meaning. See journal/whole-sectors.md, journal/readiness.md and
             // journal/proof-of-success.md.
             setting("blocks_keep_order", 0, 0, 1),
             setting(WAIT_FOR_SERVICE, 0, 0, 1),
             setting(stops::AWAIT_STOPS, 0, 0, 1),
+            setting(READ_BACK, 0, 0, 1),
             // Only the driver turns this on, for one run. See journal/doubted-failures.md.
             setting(Departure::WATCH_FOR_SET_UP, 0, 0, 1),
             setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
             setting(composer::AT_ONCE, 0, 0, composer::AT_ONCE_MAX),
-            setting(CLIENT_BEAT, 0, 0, 1_000_000),
+            setting(CLIENT_LATENESS, 0, 0, 1_000_000),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
             name: &description.name,
             nodes: description.nodes,
             roles: &loaded().roles,
-            operations: redis::operations(description.redis.as_ref()),
+            operations: description.ready_made.as_ref().map_or(&[], ReadyMade::operations),
             properties: &loaded().properties,
             settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
@@ -129,12 +131,7 @@ impl System for Programs {
 
     fn new(setup: &Setup<'_>) -> Result<Programs, PlanError> {
         let description = &loaded().description;
-        let redis = description.redis.as_ref().map(|redis| {
-            let nodes = redis.nodes.unwrap_or(description.nodes);
-            RegisterClients::new(setup, nodes)
-                .speaking(redis::encode, redis::parse)
-                .with_outputs(redis::output_of)
-        });
+        let ready_made = description.ready_made.as_ref().map(|clients| clients.start(setup));
         let composer =
             Composer::new(setup.settings[composer::SCHEDULE], setup.settings[composer::AT_ONCE]);
         let readiness = Readiness::new(setup, composer.is_setting_up());
@@ -157,7 +154,7 @@ impl System for Programs {
             liveness: Liveness::new(setup),
             is_live: false,
             is_calm: false,
-            client_beat: Span::micros(setup.settings[CLIENT_BEAT]),
+            client_lateness: Span::micros(setup.settings[CLIENT_LATENESS]),
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             departures: Departures::default(),
@@ -165,7 +162,8 @@ impl System for Programs {
             is_from_tool: false,
             proofs: Proofs::default(),
             deferred: Vec::new(),
-            redis,
+            ready_made,
+            reads_back: setup.settings[READ_BACK] > 0,
             settings: setup.settings.clone(),
             log_lines: 0,
             coverage: BTreeMap::new(),
@@ -225,9 +223,9 @@ impl System for Programs {
         if Guest::watch(&mut self.pending.borrow_mut().guest, clients, &event) {
             return Ok(());
         }
-        if let Some(redis) = &mut self.redis {
-            redis.drive(clients, &event);
-            if redis.has_success() {
+        if let Some(ready_made) = &mut self.ready_made {
+            ready_made.drive(clients, &event);
+            if ready_made.has_success() {
                 self.note_success(clients);
             } else if self.readiness.wants_read(clients, &event) {
                 let read = Arrival {
@@ -237,7 +235,7 @@ impl System for Programs {
                     directed: None,
                     shape: None,
                 };
-                redis.drive(clients, &ClientEvent::Arrival(read));
+                ready_made.drive(clients, &ClientEvent::Arrival(read));
             }
         }
         let checked = self.readiness.drive(clients, &event);
@@ -297,6 +295,9 @@ impl System for Programs {
         if let Some(visited) = visited.filter(|_| !visit::halts(&seen)) {
             return self.observe_during_visit(world, visited, seen);
         }
+        if self.reads_back && !self.is_from_tool {
+            self.ready_made.iter_mut().for_each(|clients| clients.watch_restarts(world, &seen));
+        }
         let checked = self.check(world, seen);
         self.release_those_who_wait();
         let Err(violation) = checked else { return Ok(()) };
@@ -354,7 +355,7 @@ impl System for Programs {
     fn service(&self) -> Option<reprise::Service> {
         let promise = loaded().description.service.as_ref()?;
         let mut operations = self.history.operations();
-        operations.extend(self.redis.iter().flat_map(RegisterClients::operations));
+        operations.extend(self.ready_made.iter().flat_map(RegisterClients::operations));
         Some(promise.service(operations))
     }
 
@@ -366,7 +367,8 @@ impl System for Programs {
 
     /// The disks that a restore has emptied count as damaged until the system takes writes again.
     fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
-        let has_served = |since: &Span| self.redis.iter().any(|it| it.has_written_since(*since));
+        let has_served =
+            |since: &Span| self.ready_made.iter().any(|it| it.has_written_since(*since));
         let is_mended = |damage: &Damage| {
             world.allowed_losses().iter().any(|loss| {
                 let until = loss.until.filter(has_served);
@@ -377,7 +379,7 @@ impl System for Programs {
     }
 
     fn last_progress(&self) -> Option<Span> {
-        self.redis.as_ref()?.last_progress()
+        self.ready_made.as_ref()?.last_progress()
     }
 
     fn departures(&self) -> Vec<Departure> {
@@ -389,8 +391,8 @@ impl System for Programs {
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
-        if let Some(redis) = &self.redis {
-            redis.stats(stats);
+        if let Some(ready_made) = &self.ready_made {
+            ready_made.stats(stats);
         }
         self.history.stats(stats);
         stats.extend(self.coverage.clone());
@@ -403,7 +405,7 @@ impl System for Programs {
     }
 
     fn describe_stream(bytes: &[u8]) -> String {
-        let text = redis::describe(bytes).unwrap_or_else(|| describe_bytes(bytes));
+        let text = clients::describe_redis(bytes).unwrap_or_else(|| describe_bytes(bytes));
         match text.char_indices().nth(DESCRIBED_CHARACTERS) {
             Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
             None => text,
@@ -452,10 +454,10 @@ fn describe_bytes(bytes: &[u8]) -> String {
 impl Programs {
     /// Lets machines and test commands start, if what they wait for has happened.
     fn release_those_who_wait(&mut self) {
-        let Pending { unready, composer: Composer { phase, .. }, client_beat, .. } =
+        let Pending { unready, composer: Composer { phase, .. }, client_lateness, .. } =
             &mut *self.pending.borrow_mut();
-        let has_beat = self.readiness.is_ready() && !self.is_calm;
-        *client_beat = if has_beat { self.client_beat } else { Span::ZERO };
+        let is_late = self.readiness.is_ready() && !self.is_calm;
+        *client_lateness = if is_late { self.client_lateness } else { Span::ZERO };
         if !unready.is_empty() {
             *unready = self.readiness.awaited_machines();
         }
@@ -467,7 +469,7 @@ impl Programs {
     /// With no history, it is the template's own commands that show recovery.
     fn is_judged_by_test_commands(&self) -> bool {
         !loaded().description.test_commands.is_empty()
-            && self.redis.is_none()
+            && self.ready_made.is_none()
             && self.history.history().calls().is_empty()
             && loaded()
                 .description
@@ -485,7 +487,7 @@ impl Programs {
 
     fn check_histories(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         bug_first(self.history.check_so_far(world), || {
-            self.redis.as_mut().map_or(Ok(()), |it| it.check_so_far(world))
+            self.ready_made.as_mut().map_or(Ok(()), |it| it.check_so_far(world))
         })
     }
 
@@ -505,7 +507,7 @@ impl Programs {
         }
         self.liveness.had_faults = !world.fired_faults().is_empty();
         self.liveness.length = world.since_boot();
-        self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
+        self.ready_made.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
         self.liveness.check(&self.history)
     }
 
@@ -533,6 +535,6 @@ impl Programs {
 
     fn with_caveats(&mut self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
-        self.departures.judge(world, violation)
+        dependencies::put_aside(self.departures.judge(world, violation))
     }
 }

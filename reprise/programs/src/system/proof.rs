@@ -51,7 +51,7 @@ impl Programs {
     }
 
     fn judges_recovery(&self, world: &dyn Inspector) -> bool {
-        self.is_live && !self.is_held_back && self.redis.is_none() && world.reports(LIVENESS.0)
+        self.is_live && !self.is_held_back && self.ready_made.is_none() && world.reports(LIVENESS.0)
     }
 
     /// Whether a late call in the history, or a last command, has judged the system as a whole.

@@ -1,7 +1,8 @@
 //! The clients of a store of registers.
 
 use super::checker::HistoryChecker;
-use super::{LIVENESS, Op, Reply, Request, Value};
+use super::restarts::Restarts;
+use super::{FIRST_VALUE, Heard, LIVENESS, Op, Parsed, Reply, Request, Value};
 use crate::kit::Calls;
 use crate::{
     Answer, Arrival, ClientEvent, Clients, Directed, Inspector, KeyDistribution, Operation, Setup,
@@ -11,7 +12,6 @@ use reprise_host::{NodeId, Span};
 use reprise_plan::{Shape, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 
-const FIRST_VALUE: Value = 700_000_000;
 const TIMEOUT: Span = Span::millis(500);
 /// A node that was paused or deposed should still find directed requests waiting when it returns.
 const DIRECTED_TIMEOUT: Span = Span::secs(10);
@@ -62,6 +62,7 @@ pub struct RegisterClients {
     /// The first key of the shaped clients, and how many calls each of them has open.
     first_shaped_key: u32,
     pipelines: BTreeMap<u32, u32>,
+    restarts: Restarts,
     answered: u64,
     written: u64,
     unanswered: u64,
@@ -83,11 +84,13 @@ enum Source {
     Shaped(Shape),
     Directed(Directed),
     Audit,
+    /// A read through a node that has started again.
+    Restart(NodeId),
 }
 
 impl Attempt {
     fn stays_with_its_node(&self) -> bool {
-        matches!(self.source, Source::Directed(Directed::Read { .. }))
+        matches!(self.source, Source::Directed(Directed::Read { .. }) | Source::Restart(_))
     }
 }
 
@@ -118,6 +121,7 @@ impl RegisterClients {
             first_shaped_key: keys + 1 + setup.workload.read_after_write.map_or(0, |it| it.keys),
             pipelines: BTreeMap::new(),
             output_of: |_, value| value,
+            restarts: Restarts::default(),
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -131,6 +135,18 @@ impl RegisterClients {
         parse: fn(&[u8]) -> Option<Reply>,
     ) -> RegisterClients {
         RegisterClients { encode, calls: Calls::new(TIMEOUT, parse), ..self }
+    }
+
+    /// The same for a protocol whose replies make sense only beside their requests, or that has
+    /// sessions. See [`Calls::with_sessions`].
+    pub fn speaking_in_sessions(
+        self,
+        login: Vec<u8>,
+        encode: fn(&Request) -> Vec<u8>,
+        parse: fn(Op, Heard<'_>) -> Parsed<Reply>,
+    ) -> RegisterClients {
+        let parse = move |attempt: &Attempt, heard: Heard<'_>| parse(attempt.request.op, heard);
+        RegisterClients { encode, calls: Calls::with_sessions(TIMEOUT, login, parse), ..self }
     }
 
     /// Has them judge each reply's value by its request, which `parse` does not know. A write's
@@ -153,6 +169,12 @@ impl RegisterClients {
         }
     }
 
+    /// Has them read recent writes back through each node that starts again, as soon as it answers.
+    /// Pass on every observation.
+    pub fn watch_restarts(&mut self, world: &dyn Inspector, seen: &crate::Observation<'_>) {
+        self.restarts.observe(world.now(), seen, self.nodes);
+    }
+
     /// Acts for the clients. They use the timer with token zero, and those of [`Calls`].
     pub fn drive(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
         clients.allowed_losses().clone_into(&mut self.checker.losses);
@@ -169,6 +191,9 @@ impl RegisterClients {
                     self.conclude(clients, attempt, reply);
                 }
             }
+        }
+        while let Some((node, key)) = self.restarts.next_read(clients.now()) {
+            self.begin(clients, 0, Op::Read { key }, Source::Restart(node));
         }
     }
 
@@ -356,7 +381,7 @@ impl RegisterClients {
     fn begin(&mut self, clients: &mut dyn Clients, client: u32, op: Op, source: Source) {
         let node = match source {
             Source::Directed(directed) => directed.node(),
-            Source::Shaped(Shape { node: Some(node), .. }) => node,
+            Source::Shaped(Shape { node: Some(node), .. }) | Source::Restart(node) => node,
             Source::Load | Source::Shaped(_) | Source::Audit => self.contact(client),
         };
         let request = Request { id: self.checker.call(clients, client, node, op), op };
@@ -368,6 +393,9 @@ impl RegisterClients {
     }
 
     fn send(&mut self, clients: &mut dyn Clients, attempt: Attempt) {
+        if self.calls.is_swamped(attempt.node, clients.now()) {
+            return self.conclude(clients, attempt, Some(Reply::Refused { leader: None }));
+        }
         let request = (self.encode)(&attempt.request);
         let timeout = match attempt.source {
             Source::Directed(Directed::Write { .. } | Directed::Read { .. }) => DIRECTED_TIMEOUT,
@@ -398,6 +426,7 @@ impl RegisterClients {
                 let is_write = matches!(op, Op::Write { .. }) || op.leaves(output) != output;
                 if is_write {
                     self.last_written = self.last_written.max(sent_at);
+                    self.restarts.note_write(op.key(), clients.now());
                 }
                 clients.answered(Answer { node, sent_at, is_write, directed });
             }
@@ -414,6 +443,10 @@ impl RegisterClients {
                     self.contacts.insert(client, next);
                 }
             }
+        }
+        if let Source::Restart(node) = source {
+            let has_answered = matches!(reply, Some(Reply::Done(_)));
+            self.restarts.end_read(node, op.key(), has_answered, clients.now());
         }
         if let Source::Shaped(_) = source {
             self.pipelines.entry(client).and_modify(|open| *open -= 1);

@@ -12,12 +12,17 @@ mod clients;
 mod copies;
 mod model;
 mod order;
+mod restarts;
 
+pub use super::calls::{Heard, Parsed};
 pub use clients::RegisterClients;
 pub use model::{Op, Value};
 
 use reprise_host::NodeId;
 use serde::{Deserialize, Serialize};
+
+/// The least value that the clients write.
+pub const FIRST_VALUE: Value = 700_000_000;
 
 /// For [`Spec::operations`](crate::Spec::operations). A store without `swap` takes the first
 /// two.

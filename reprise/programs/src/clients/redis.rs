@@ -1,32 +1,58 @@
 //! The Redis protocol, for the kit's clients of a store of registers.
 
-use crate::description::{RedisClients, SwapCommand};
-use crate::loaded::loaded;
-use reprise::registers::{OPERATIONS, Op, Reply, Request, Value};
+use super::{GARBAGE, ReadyMade, text_of, value_of};
+use reprise::registers::{Op, Reply, Request, Value};
+use serde::{Deserialize, Serialize};
 
 const SWAP_SCRIPT: &str = "local old = redis.call('GET', KEYS[1]) \
     if (old or '') == ARGV[1] then redis.call('SET', KEYS[1], ARGV[2]) end return old";
 const TRANSACTION: &str = "swap";
-/// Stands for a reply that no client wrote, which the checker then cannot explain.
-const GARBAGE: Value = Value::MAX;
 /// Stands for the status `OK`, which answers a write and nothing else.
 const OK: Value = GARBAGE - 1;
 
-fn options() -> &'static RedisClients {
-    loaded().description.redis.as_ref().expect("only Redis clients speak this protocol")
+/// The `[redis]` table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RedisClients {
+    pub port: u16,
+    /// The clients use only this many nodes, from the first. By default they use all.
+    pub nodes: Option<u8>,
+    pub password: Option<String>,
+    /// Values are padded to this length, so that logs and tables fill up sooner.
+    pub value_bytes: usize,
+    pub swap: Option<SwapCommand>,
+    /// The first words of the errors that mean that a command had no effect.
+    pub refusals: Vec<String>,
 }
 
-pub fn operations(clients: Option<&RedisClients>) -> &'static [&'static str] {
-    match clients.map(|clients| clients.swap) {
-        Some(Some(_)) => OPERATIONS,
-        Some(None) => &OPERATIONS[..2],
-        None => &[],
+/// How the clients write a key only if it holds the value that they expect.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum SwapCommand {
+    /// A Lua script.
+    Eval,
+    /// `GET` and `SET ... IFEQ` in one transaction.
+    Ifeq,
+}
+
+impl Default for RedisClients {
+    fn default() -> RedisClients {
+        let refusals = "CLUSTERDOWN EXECABORT LOADING MASTERDOWN MISCONF MOVED NOAUTH NOLEASE NOREPLICAS \
+                        READONLY TRYAGAIN UNAVAILABLE";
+        RedisClients {
+            port: 6379,
+            nodes: None,
+            password: None,
+            value_bytes: 0,
+            swap: None,
+            refusals: refusals.split_whitespace().map(String::from).collect(),
+        }
     }
 }
 
-/// Zero, which a register holds at first, is a missing key.
-fn text_of(value: Value) -> String {
-    if value == 0 { String::new() } else { format!("{value:.<0$}", options().value_bytes) }
+fn options() -> &'static RedisClients {
+    let ReadyMade::Redis(options) = super::described() else { unreachable!("they speak Redis") };
+    options
 }
 
 pub fn encode(request: &Request) -> Vec<u8> {
@@ -160,9 +186,7 @@ fn value_in(frame: &Frame<'_>) -> Value {
         Frame::Status("OK") => OK,
         Frame::Bulk(None) => 0,
         Frame::Bulk(Some(bytes)) => {
-            let text = String::from_utf8_lossy(bytes);
-            let value = text.trim_end_matches('.').parse().ok();
-            value.filter(|&value| value != OK && text_of(value) == text).unwrap_or(GARBAGE)
+            Some(value_of(bytes)).filter(|&value| value != OK).unwrap_or(GARBAGE)
         }
         _ => GARBAGE,
     }
