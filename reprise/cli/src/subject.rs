@@ -321,7 +321,8 @@ fn hash_in_hunt(cx: &Context, named: &Named, build: &Build) -> Option<RunHash> {
     let mut history = state.latest_findings().ok()?.into_iter();
     let seen = history.find(|seen| seen.build_id == *build.id() && is_example(seen))?;
     // A hunt that ignores a finding runs on past it, where a replay would stop.
-    let ignored_nothing = Profile::reporting(&seen.profile).ignore.is_empty();
+    let ignored_nothing =
+        Profile::reporting(&seen.profile).ignore.is_empty() && !seen.finding.ignored;
     seen.finding.example_hash.filter(|_| ignored_nothing)
 }
 

@@ -46,3 +46,12 @@ fn a_dependencys_crashes_are_counted_under_one_name_and_hide_none_of_the_program
     let hunt = run(&system(KEY, "'own'"), 1, HUNT);
     assert_eq!(hunt["findings"][0]["symptom"], "SIGSEGV in callback");
 }
+
+#[test]
+fn a_dependency_that_crashes_at_every_start_is_not_reported_as_a_stall() {
+    let workdir = system("ignore_crashes_in = ['vendor/tree/']", "");
+    let serving = r#"for (;; sleep(1)) dprintf(1, "history: 1 read k\nhistory: 1 ok nil\n");"#;
+    let program = PROGRAM.replace("(luck, count", "(0, count").replace("pause();", serving);
+    compile_source(&workdir, &program, &["-g", "-w", "-o", "server"]);
+    assert_eq!(run(&workdir, 0, HUNT)["findings"][0]["ignored"], true);
+}

@@ -41,10 +41,9 @@ os.fsync(DIRECTORY)
 listener = socket.create_server(("", 8080))
 STARTED_AT = time.monotonic() if os.listdir() else -1
 while True:
-    with listener.accept()[0] as connection:
+    with listener.accept()[0] as connection, connection.makefile() as stream:
         try:
             connection.settimeout(0.2)
-            stream = connection.makefile()
             method, path, _ = stream.readline().split()
             headers = dict(line.strip().split(": ") for line in iter(stream.readline, "\n"))
             body = stream.read(int(headers["content-length"]))

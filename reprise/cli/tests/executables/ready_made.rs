@@ -77,6 +77,11 @@ fn example(folder: &str, from: &str, to: &str) -> Workdir {
         &workdir,
         &format!("find {examples}/{folder} -maxdepth 1 -type f -exec cp {{}} . ';'"),
     );
+    // It needs more of `PATH` than these tests give a build.
+    crate::roots::shell(
+        &workdir,
+        "test ! -e make-database || PATH=$PATH:/usr/sbin ./make-database",
+    );
     workdir.write("reprise.toml", &workdir.read("sql.toml").replace(from, to));
     workdir
 }

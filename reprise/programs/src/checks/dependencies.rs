@@ -3,6 +3,8 @@
 //! All those of one dependency get one symptom, which the profile ignores. So a hunt counts them and
 //! keeps a plan that replays one, as for any ignored symptom, and its search goes on.
 
+use super::exits::NODE_EXIT;
+use super::liveness::LIVENESS;
 use crate::loaded::loaded;
 use reprise::Violation;
 
@@ -13,14 +15,29 @@ pub fn symptom(dependency: &str) -> String {
     format!("inside {dependency}")
 }
 
-/// Gives a crash its dependency's symptom, if it has happened in one.
-pub fn put_aside(mut violation: Violation) -> Violation {
-    let names = &loaded().description.ignore_crashes_in;
-    let places = places(&violation);
-    if let Some(name) = names.iter().find(|name| places.iter().any(|place| is_in(name, place))) {
-        violation.symptom = symptom(name);
+#[derive(Default)]
+pub struct Dependencies {
+    first_crash: Option<Violation>,
+}
+
+impl Dependencies {
+    pub fn have_crashed(&self) -> bool {
+        self.first_crash.is_some()
     }
-    violation
+
+    /// Gives a crash its dependency's symptom, if it has happened in one. That crash then stands for
+    /// the run's exits and stalls too, since it may recur at every start. Wrong answers still count.
+    pub fn put_aside(&mut self, mut violation: Violation) -> Violation {
+        let (names, places) = (&loaded().description.ignore_crashes_in, places(&violation));
+        let may_follow =
+            [LIVENESS.0, NODE_EXIT.0, Violation::FAILED_START].contains(&&*violation.property);
+        if let Some(name) = names.iter().find(|name| places.iter().any(|place| is_in(name, place)))
+        {
+            violation.symptom = symptom(name);
+            self.first_crash.get_or_insert_with(|| violation.clone());
+        }
+        self.first_crash.clone().filter(|_| may_follow).unwrap_or(violation)
+    }
 }
 
 /// The function and the source file in which a crash happened, as far as they are known. Its callers do

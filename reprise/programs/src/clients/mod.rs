@@ -51,6 +51,10 @@ impl ReadyMade {
         }
     }
 
+    pub fn has_templates(&self) -> bool {
+        !matches!(self, ReadyMade::Redis(_))
+    }
+
     pub fn port(&self) -> u16 {
         match self {
             ReadyMade::Redis(redis) => redis.port,
@@ -105,6 +109,8 @@ impl ReadyMade {
     pub fn start(&self, setup: &Setup<'_>) -> RegisterClients {
         let clients =
             RegisterClients::new(setup, self.nodes().unwrap_or(loaded().description.nodes));
+        let clients =
+            if setup.settings[READ_BACK] > 0 { clients.reading_after_restarts() } else { clients };
         match self {
             ReadyMade::Redis(_) => {
                 clients.speaking(redis::encode, redis::parse).with_outputs(redis::output_of)

@@ -28,7 +28,7 @@ const QUICK_START: Span = Span::millis(500);
 /// The other runs have faults from the boot on, since a first start has bugs of its own.
 const WAITING_PERCENT: u32 = 90;
 /// Some things happen only once a minute, such as a checkpoint or the end of a session.
-const LONG_RUNS: &str = "[variants.minutes]\nshare = 4\nduration = '180s'";
+const LONG_RUNS: &str = "[variants.minutes]\nshare = 6\nduration = '180s'\nguided.shares = { seeds = 100, cycles = 0, thread_races = 0 }";
 /// With few keys, a lost write is overwritten before anybody reads it.
 const MANY_KEYS: &str = "workload.keys = [2, 96]";
 const STEERING: &str = "workload.steered_percent = 60";
@@ -354,7 +354,7 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
             table(&format!("settings.{READ_BACK} = {{ range = 1, percent = 80 }}")),
         );
     }
-    if file.http.is_some() || file.sql.is_some() {
+    if file.ready_made().iter().any(ReadyMade::has_templates) {
         overlay(&mut profile, table(MANY_KEYS));
     }
     if has_test_commands {

@@ -29,6 +29,9 @@ pub const COMMAND: &str = "trial";
 /// A system that has had so many events is at work, and not waiting to be set up.
 const WAITING_EVENTS_MAX: u64 = 20_000;
 
+/// With so few keys, even a short run reads and swaps what it has written.
+const TRIED_KEYS: u32 = 2;
+
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
 
@@ -161,6 +164,13 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
     })?;
     let mut plan = reprise::expand::<Programs>(&profile, Seed(0));
     plan.faults.clear();
+    // A seed leaves some operations out, and each of the user's templates must be tried.
+    if let Some(clients) =
+        loaded().description.ready_made.as_ref().filter(|clients| clients.has_templates())
+    {
+        plan.workload.mix = clients.operations().iter().map(|&name| (name.into(), 1)).collect();
+        plan.workload.keys = TRIED_KEYS;
+    }
 
     let seen = Trial { uses_sdk: mentions_sdk(), ..Trial::default() };
     *SEEN.lock().expect("no run has begun") = Some(seen);

@@ -7,11 +7,12 @@ mod visit;
 
 use crate::checks::computations::Computations;
 use crate::checks::departures::Departures;
+use crate::checks::dependencies::Dependencies;
 use crate::checks::exits::Exits;
 use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
-use crate::checks::{assertions, dependencies, disk_model, flushing, keys, steps, stops, threads};
+use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
 use crate::clients::{self, READ_BACK, ReadyMade};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
@@ -53,10 +54,10 @@ pub struct Programs {
     is_held_back: bool,
     readiness: Readiness,
     ready_made: Option<RegisterClients>,
-    reads_back: bool,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
     departures: Departures,
+    dependencies: Dependencies,
     visit: visit::Visit,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
@@ -158,12 +159,12 @@ impl System for Programs {
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             departures: Departures::default(),
+            dependencies: Dependencies::default(),
             visit: visit::Visit::default(),
             is_from_tool: false,
             proofs: Proofs::default(),
             deferred: Vec::new(),
             ready_made,
-            reads_back: setup.settings[READ_BACK] > 0,
             settings: setup.settings.clone(),
             log_lines: 0,
             coverage: BTreeMap::new(),
@@ -255,8 +256,9 @@ impl System for Programs {
             }
         }
         let Err(never_ready) = checked else { return Ok(()) };
-        bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
-            .map_err(|violation| self.departures.judge(clients, violation))
+        bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready))).map_err(
+            |violation| self.dependencies.put_aside(self.departures.judge(clients, violation)),
+        )
     }
 
     fn is_ready(&self) -> bool {
@@ -274,6 +276,8 @@ impl System for Programs {
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         if self.pending.borrow().visited.is_some() {
             return self.visit.more_time();
+        } else if self.dependencies.have_crashed() && self.check_liveness(world).is_err() {
+            return None;
         }
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending {
@@ -295,8 +299,8 @@ impl System for Programs {
         if let Some(visited) = visited.filter(|_| !visit::halts(&seen)) {
             return self.observe_during_visit(world, visited, seen);
         }
-        if self.reads_back && !self.is_from_tool {
-            self.ready_made.iter_mut().for_each(|clients| clients.watch_restarts(world, &seen));
+        if !self.is_from_tool {
+            self.ready_made.iter_mut().for_each(|clients| clients.observe(world, &seen));
         }
         let checked = self.check(world, seen);
         self.release_those_who_wait();
@@ -535,6 +539,6 @@ impl Programs {
 
     fn with_caveats(&mut self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
-        dependencies::put_aside(self.departures.judge(world, violation))
+        self.dependencies.put_aside(self.departures.judge(world, violation))
     }
 }

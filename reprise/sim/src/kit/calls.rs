@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 const TIMEOUT: u64 = 1 << 63;
 const READ: u64 = TIMEOUT | 1 << 62;
 /// The low bits of such a token are the connection, and the rest count its earlier calls.
-const CONNECTION_BITS: u32 = 32;
+const CONNECTION_BITS: u32 = 48;
+const CALLS_PER_CONNECTION: u64 = 1 << 12;
 /// So many sessions with one node are kept for later calls.
 const IDLE_MAX: usize = 4;
 /// A server may start a process for each session, even one that was given up long ago. So once a node
@@ -119,6 +120,7 @@ impl<Tag, Reply> Calls<Tag, Reply> {
     ) {
         let idle = self.pools.get_mut(&node).and_then(|pool| pool.idle.pop());
         let (conn, earlier_calls) = idle.unwrap_or_else(|| (self.log_in(clients, client, node), 0));
+        assert!(conn.0 >> CONNECTION_BITS == 0, "a connection's ID fits in a token");
         clients.write(conn, request);
         let token = earlier_calls << CONNECTION_BITS | conn.0;
         clients.set_timer(TIMEOUT | token, self.timeout + self.reads_after);
@@ -167,6 +169,7 @@ impl<Tag, Reply> Calls<Tag, Reply> {
             Parsed::Ready(reply) => (reply, true),
         };
         let Open { tag, node, earlier_calls, .. } = self.open.remove(&conn)?;
+        let is_ready = is_ready && earlier_calls + 1 < CALLS_PER_CONNECTION;
         let pool = is_ready.then(|| self.pools.entry(node).or_default());
         match pool.filter(|pool| pool.idle.len() < IDLE_MAX) {
             Some(pool) => pool.idle.push((conn, earlier_calls + 1)),

@@ -62,7 +62,7 @@ pub struct RegisterClients {
     /// The first key of the shaped clients, and how many calls each of them has open.
     first_shaped_key: u32,
     pipelines: BTreeMap<u32, u32>,
-    restarts: Restarts,
+    restarts: Option<Restarts>,
     answered: u64,
     written: u64,
     unanswered: u64,
@@ -121,7 +121,7 @@ impl RegisterClients {
             first_shaped_key: keys + 1 + setup.workload.read_after_write.map_or(0, |it| it.keys),
             pipelines: BTreeMap::new(),
             output_of: |_, value| value,
-            restarts: Restarts::default(),
+            restarts: None,
             answered: 0,
             written: 0,
             unanswered: 0,
@@ -162,17 +162,20 @@ impl RegisterClients {
         self
     }
 
-    /// Looks for those copies whenever a node boots.
+    /// Has them read recent writes back through each node that starts again, as soon as it answers.
+    /// Pass on calls of `observe` too. They then also use the timer with token 2<sup>62</sup>.
+    pub fn reading_after_restarts(self) -> RegisterClients {
+        RegisterClients { restarts: Some(Restarts::default()), ..self }
+    }
+
+    /// Notes which nodes go down and boot, for the two methods above.
     pub fn observe(&mut self, world: &dyn Inspector, seen: &crate::Observation<'_>) {
+        self.restarts
+            .iter_mut()
+            .for_each(|restarts| restarts.observe(world.now(), seen, self.nodes));
         if let crate::Observation::Booting(_) = seen {
             self.checker.copies.iter_mut().for_each(|copies| copies.check(world));
         }
-    }
-
-    /// Has them read recent writes back through each node that starts again, as soon as it answers.
-    /// Pass on every observation.
-    pub fn watch_restarts(&mut self, world: &dyn Inspector, seen: &crate::Observation<'_>) {
-        self.restarts.observe(world.now(), seen, self.nodes);
     }
 
     /// Acts for the clients. They use the timer with token zero, and those of [`Calls`].
@@ -192,7 +195,10 @@ impl RegisterClients {
                 }
             }
         }
-        while let Some((node, key)) = self.restarts.next_read(clients.now()) {
+        self.restarts.iter_mut().for_each(|restarts| restarts.keep_looking(clients, event));
+        while let Some((node, key)) =
+            self.restarts.as_mut().and_then(|restarts| restarts.next_read(clients.now()))
+        {
             self.begin(clients, 0, Op::Read { key }, Source::Restart(node));
         }
     }
@@ -426,7 +432,9 @@ impl RegisterClients {
                 let is_write = matches!(op, Op::Write { .. }) || op.leaves(output) != output;
                 if is_write {
                     self.last_written = self.last_written.max(sent_at);
-                    self.restarts.note_write(op.key(), clients.now());
+                    self.restarts
+                        .iter_mut()
+                        .for_each(|restarts| restarts.note_write(op.key(), clients.now()));
                 }
                 clients.answered(Answer { node, sent_at, is_write, directed });
             }
@@ -444,9 +452,11 @@ impl RegisterClients {
                 }
             }
         }
-        if let Source::Restart(node) = source {
+        if let Source::Restart(node) = source
+            && let Some(restarts) = &mut self.restarts
+        {
             let has_answered = matches!(reply, Some(Reply::Done(_)));
-            self.restarts.end_read(node, op.key(), has_answered, clients.now());
+            restarts.end_read(node, op.key(), has_answered, clients.now());
         }
         if let Source::Shaped(_) = source {
             self.pipelines.entry(client).and_modify(|open| *open -= 1);

@@ -3,18 +3,22 @@
 //! A node is most likely to have lost the writes just before its end, and to lack those just before its
 //! start. Other clients may not ask it for those keys before they are overwritten.
 
-use crate::Observation;
+use crate::{ClientEvent, Clients, Observation};
 use reprise_host::{NodeId, Span};
 use std::collections::BTreeMap;
 
 const KEYS_BEFORE_END: usize = 8;
 const KEYS_BEFORE_START: usize = 2;
-const TRY_EVERY: Span = Span::millis(100);
+const TRY_EVERY: Span = Span::millis(50);
+/// An observation cannot send anything, so the clients look by this timer whether there are reads to make.
+const TIMER: u64 = 1 << 62;
 /// A node that has not answered after so many tries may be a follower that never does.
-const TRIES_MAX: u32 = 40;
+const TRIES_MAX: u32 = 80;
 
 #[derive(Default)]
 pub(super) struct Restarts {
+    /// Whether faults may still strike.
+    are_expected: bool,
     /// When a write of each key was last acknowledged.
     written: BTreeMap<u32, Span>,
     ended_at: BTreeMap<NodeId, Span>,
@@ -30,6 +34,22 @@ struct Reads {
 }
 
 impl Restarts {
+    pub fn keep_looking(&mut self, clients: &mut dyn Clients, event: &ClientEvent<'_>) {
+        match event {
+            ClientEvent::Start => self.are_expected = true,
+            ClientEvent::Calm => {
+                self.are_expected = false;
+                return;
+            }
+            ClientEvent::Timer(TIMER) => {}
+            _ => return,
+        }
+        let has_reads = |reads: &Reads| !reads.keys.is_empty() && reads.failures < TRIES_MAX;
+        if self.are_expected || self.reads.values().any(has_reads) {
+            clients.set_timer(TIMER, TRY_EVERY);
+        }
+    }
+
     pub fn note_write(&mut self, key: u32, now: Span) {
         self.written.insert(key, now);
     }

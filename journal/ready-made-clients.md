@@ -1,0 +1,18 @@
+# Ready-made clients for HTTP and SQL
+
+The search cannot steer a client program: it cannot read through a deposed leader, or ask a restarted node for the write that it has just lost. An earlier trial found a bug of etcd
+four times in 390 core-seconds with clients that it could steer, and once in 500 without. Reading back after restarts brought that to a median of 17. Only Redis had such clients.
+
+| Question | Options | Chosen |
+|---|---|---|
+| Which operations and checks? | Templates for every verb of the histories would need a second load generator, which the search does not know. | The kit's clients of registers, which every specialist already steers. Transactions still need a program. |
+| A connection for each request? | PostgreSQL forks for each. The requests that time out during a pause would all be accepted afterwards, and the simulator has room for 127 processes. | SQL keeps up to four idle sessions for each node. A node that has left 16 logins unanswered gets four more a second. |
+| How to log in? | A library's handshake needs a state machine for each protocol, with a random nonce. | The login and the first query are sent at once, so the server must ask for no password. |
+| What does a failed swap return? | The model wants the value that it found, which few servers give. | It counts as refused. A swap that fails wrongly is therefore not found. |
+| How is a wrong template told from a bug? | A wrong pointer makes each read a missing key, which looks like a lost write. | The trial run uses every template on two keys, and each must work once. |
+
+The trial at first took its mix of operations from a seed. That left swaps out, so a wrong `swap.result` was accepted, and would have blamed the server.
+
+## Reading back
+When a node boots, the clients read through it the eight keys that were last written before it went down, and the two newest. They ask one at a time, every 50 ms until it answers.
+At first they asked only when some other event came, so a plan that had been shrunk to no load never did. They now have a timer.
