@@ -16,6 +16,7 @@ mod installation;
 mod jobs;
 mod kept_runs;
 mod lines;
+mod precedent_choice;
 mod profile;
 mod search_choice;
 mod show;

@@ -7,6 +7,7 @@ mod campaigns;
 mod column;
 mod findings;
 mod fixes;
+mod gaps;
 mod holder;
 mod import;
 mod rechecks;
