@@ -13,6 +13,8 @@ use std::rc::Rc;
 
 /// It bounds the memory.
 const SITES_MAX: usize = 200_000;
+/// Each census waits for this many more turns than the one before did.
+const TURNS_PER_CENSUS: u64 = 10;
 
 /// A site as one run showed it.
 struct Visited {
@@ -115,9 +117,9 @@ impl Sites {
 pub(super) struct Census {
     /// Whether the next run is to list its sites.
     pub is_due: bool,
-    /// How many runs have been asked to, and how many plans have been made from what they listed.
-    pub asked: u64,
-    pub used: u64,
+    /// How many runs have been asked to, and how many turns are left until the next is.
+    asked: u64,
+    turns_left: u64,
     pub steady: Sites,
     /// Each plan that reached new occasional sites, with how many, and those sites.
     occasional: Vec<(Rc<Plan>, u64, Sites)>,
@@ -128,6 +130,15 @@ pub(super) struct Census {
 impl Census {
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
+    }
+
+    /// Says whether the specialist's next plan is to list its sites. Ever fewer do.
+    pub fn takes_turn(&mut self) -> bool {
+        self.is_due = self.turns_left == 0;
+        self.turns_left =
+            if self.is_due { 1 + self.asked * TURNS_PER_CENSUS } else { self.turns_left - 1 };
+        self.asked += u64::from(self.is_due);
+        self.is_due
     }
 
     pub fn add(&mut self, plan: Option<&Plan>, visits: Visits) {

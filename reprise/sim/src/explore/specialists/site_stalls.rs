@@ -9,8 +9,6 @@ use crate::expand::Mutator;
 use reprise_plan::FaultKind::{Crash, PowerLoss, SiteStall};
 use reprise_plan::{Action, CrashPoint, Happening, Plan, Span, StallSite, Target, Trigger};
 
-/// Each census waits for this many more plans than the one before did.
-const PLANS_PER_CENSUS: u64 = 10;
 const OCCASIONAL_PERCENT: u32 = 20;
 /// The share of stalls that go where an earlier one saw another thread change what its own was about to use.
 const CONTESTED_PERCENT: u32 = 40;
@@ -18,17 +16,17 @@ const KILLS_PERCENT: u32 = 40;
 /// The share of plans without kills whose stalls come on top of random faults.
 const AMID_FAULTS_PERCENT: u32 = 25;
 const KILLS_MAX: u64 = 10;
+const STALLS_PER_KILL_MAX: u64 = 3;
+const OUTLASTS_KILL_BY: Span = Span::millis(1);
 const OCCASIONAL_STALLS_MAX: u64 = 32;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
     mutator.one_of(&[SiteStall])?;
     let census = &mut context.features.census;
-    if census.used >= PLANS_PER_CENSUS * census.asked * census.asked.saturating_sub(1) / 2 + census.asked {
-        (census.asked, census.is_due) = (census.asked + 1, true);
+    if census.takes_turn() {
         return Some(if census.is_empty() { restart_once(mutator) } else { mutator.fresh() });
     }
-    census.used += 1;
     let kills = context.rng.percent(KILLS_PERCENT);
     if context.rng.percent(OCCASIONAL_PERCENT) {
         return at_occasional_sites(context, kills);
@@ -81,25 +79,32 @@ fn some_nodes(mutator: &mut Mutator<'_>) -> Target {
 }
 
 fn kill_at_steady_sites(context: &mut Context<'_>, mut mutator: Mutator<'_>) -> Option<Plan> {
-    let (mut at, mut last) = (mutator.warm_up(), Span::ZERO);
+    let (mut at, mut last, delay) = (mutator.warm_up(), Span::ZERO, delay_of_kills(&mut mutator));
+    // A restart costs far more than a stall, but a second stall may stop the thread that would do the harm.
+    let stalls_per_kill = mutator.rng.between(1, STALLS_PER_KILL_MAX);
     for _ in 0..mutator.rng.between(KILLS_MAX / 2, KILLS_MAX) {
-        let (site, node) = (steady_site(context)?, mutator.any_node());
-        last = at + stall_and_kill(&mut mutator, at, Target::Nodes(vec![node]), site)?;
+        let target = Target::Nodes(vec![mutator.any_node()]);
+        for _ in 0..stalls_per_kill {
+            mutator.add(at, delay + OUTLASTS_KILL_BY, target.clone(), Action::SiteStall(steady_site(context)?));
+        }
+        last = at + delay + kill_after_stall(&mut mutator, at, delay)?;
         at = last + mutator.reaction_times(20, 60);
     }
     Some(mutator.close(last))
 }
 
-/// Returns how long it is from the stall until the restart.
-fn stall_and_kill(mutator: &mut Mutator<'_>, at: Span, target: Target, site: String) -> Option<Span> {
-    let kill = mutator.plain(&[Crash, PowerLoss])?;
-    let delay = if mutator.rng.percent(10) { Span::ZERO } else { mutator.reaction_times(2, 25) };
-    mutator.add(at, delay + Span::millis(1), target, Action::SiteStall(site));
+/// A plan's kills all have one delay, since any of its stalls may set off the next.
+fn delay_of_kills(mutator: &mut Mutator<'_>) -> Span {
+    if mutator.rng.percent(10) { Span::ZERO } else { mutator.reaction_times(2, 25) }
+}
+
+/// Returns how long the node stays down.
+fn kill_after_stall(mutator: &mut Mutator<'_>, at: Span, delay: Span) -> Option<Span> {
+    let (kill, down_for) = (mutator.plain(&[Crash, PowerLoss])?, mutator.reaction_times(0, 2));
     let on = Trigger { after: Some(Happening::SiteStall), delay, ..Trigger::default() };
-    let down_for = mutator.reaction_times(0, 2);
     mutator.add_on(at, Some(on), down_for, Target::Prober, kill);
     mutator.plan.faults.last_mut()?.crash_point = Some(CrashPoint::default());
-    Some(delay + down_for)
+    Some(down_for)
 }
 
 /// Goes back to a plan that reached some, and waits at each from a little before it did.
@@ -108,15 +113,13 @@ fn at_occasional_sites(context: &mut Context<'_>, kills: bool) -> Option<Plan> {
     let count = context.rng.log_uniform(2, if kills { KILLS_MAX } else { OCCASIONAL_STALLS_MAX });
     let sites = Vec::from_iter((0..count).filter_map(|_| sites.pick(context.rng)));
     let (mut mutator, mut end) = (context.mutate_plan(&parent), Span::ZERO);
-    for (site, reached_at) in sites {
+    let (delay, latest) = (delay_of_kills(&mut mutator), parent.calm_at + mutator.reaction_time());
+    for (site, reached_at) in sites.into_iter().filter(|(_, reached_at)| *reached_at < latest) {
         let at = reached_at.saturating_sub(mutator.reaction_times(1, 10));
-        if at >= parent.calm_at + mutator.reaction_time() {
-            continue;
-        } else if kills {
-            stall_and_kill(&mut mutator, at, Target::All, site)?;
-        } else {
-            let lasts = mutator.reaction_times(1, 25);
-            mutator.add(at, lasts, Target::All, Action::SiteStall(site));
+        let lasts = if kills { delay + OUTLASTS_KILL_BY } else { mutator.reaction_times(1, 25) };
+        mutator.add(at, lasts, Target::All, Action::SiteStall(site));
+        if kills {
+            kill_after_stall(&mut mutator, at, delay)?;
         }
         end = end.max(reached_at);
     }
