@@ -58,6 +58,9 @@ pub trait Scheduling {
     /// that is not worth a stall.
     fn visited_site(&mut self, visit: Visit, name: &dyn Fn() -> Option<String>);
 
+    /// Tells it of a function that is on the stack of a call which syncs or renames a file.
+    fn storing_through(&mut self, function: &str);
+
     /// Tells the guided search what an event has cost, in steps of a few real nanoseconds each.
     fn computed(&mut self, steps: u64);
 

@@ -114,6 +114,16 @@ impl Running<'_> {
         let (stack, period) = (self.hash_of_call(call), self.clock.monotonic / PERIOD);
         let key = xxh3_64(&stack.to_le_bytes());
         if let Some(is_steady) = self.census.count(key, period) {
+            if matches!(
+                call,
+                Sysno::fsync | Sysno::fdatasync | Sysno::msync | Sysno::rename | Sysno::renameat
+            ) {
+                let (kernel, machine) = (&*self.kernel, machine(self.host));
+                kernel
+                    .functions(kernel.current)
+                    .filter(|name| !is_runtime("", name))
+                    .for_each(|name| machine.storing_through(&name));
+            }
             let name = || Some(format!("{}#{stack:08x}", call.name()));
             self.machine()
                 .visited_site(Visit { key, is_steady, is_atomic: false, is_shared: false }, &name);

@@ -101,6 +101,9 @@ pub trait Watcher {
     /// Called when an executable's thread [visits a site](reprise_host::Scheduling::visited_site).
     fn visited(&mut self, _visit: reprise_host::Visit, _name: &dyn Fn() -> Option<String>) {}
 
+    /// Called in the same events with functions that are [storing](reprise_host::Scheduling::storing_through).
+    fn storing(&mut self, _function: &str) {}
+
     /// Called with what an executable's event has [cost](reprise_host::Scheduling::computed).
     fn computed(&mut self, _steps: u64) {}
 

@@ -8,7 +8,7 @@ use crate::Rng;
 use reprise_host::{StallSite, Visit};
 use reprise_plan::{Plan, Span};
 use rustc_hash::{FxHashMap, FxHashSet};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 /// It bounds the memory.
@@ -29,6 +29,8 @@ pub(super) struct Visits {
     sites: Vec<Visited>,
     /// By key, the place in `sites` of each that is worth a stall.
     places: FxHashMap<u64, Option<usize>>,
+    /// The packages that were on the stack when a file was synced or renamed.
+    pub storing: BTreeSet<String>,
 }
 
 impl Visits {
@@ -42,6 +44,17 @@ impl Visits {
             self.sites[place].visit.is_shared |= visit.is_shared;
         }
     }
+}
+
+/// The Go package of a function or a site, or its outermost two Rust modules or C++ namespaces. Other
+/// languages have all their functions in one, whose name is empty.
+pub(super) fn package_of(name: &str) -> &str {
+    let name = name.trim_start_matches(['<', '&']);
+    if let Some((end, _)) = name.match_indices("::").take(2).last() {
+        return &name[..end];
+    }
+    let last_folder = name.rfind('/').unwrap_or(0);
+    name[last_folder..].find('.').map_or("", |dot| &name[..last_folder + dot])
 }
 
 /// A site, and when it was first reached.
@@ -125,11 +138,22 @@ pub(super) struct Census {
     occasional: Vec<(Rc<Plan>, u64, Sites)>,
     /// Each site's key, and whether it was steady.
     known: FxHashSet<(u64, bool)>,
+    storing: BTreeSet<String>,
 }
 
 impl Census {
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
+    }
+
+    /// Whether a site is an I/O call, or in a package that has been seen on the way to a sync.
+    pub fn is_near_storage(&self, site: &str) -> bool {
+        match StallSite::parse(site) {
+            Some(StallSite::Instruction(function, _)) => {
+                self.storing.contains(package_of(function))
+            }
+            _ => true,
+        }
     }
 
     /// Says whether the specialist's next plan is to list its sites. Ever fewer do.
@@ -142,6 +166,7 @@ impl Census {
     }
 
     pub fn add(&mut self, plan: Option<&Plan>, visits: Visits) {
+        self.storing.extend(visits.storing);
         let (mut count, mut occasional) = (0, Sites::default());
         for site in visits.sites.into_iter().take(SITES_MAX.saturating_sub(self.known.len())) {
             let Visit { key, is_steady, .. } = site.visit;
@@ -167,5 +192,18 @@ impl Census {
         let all = self.occasional.iter();
         let drawn = all.map(|occasion| (rng.next_u64() / occasion.1.isqrt(), occasion));
         drawn.min_by_key(|(draw, _)| *draw).map(|(_, (plan, _, sites))| (plan.clone(), sites))
+    }
+}
+
+#[test]
+fn a_function_is_known_by_its_package() {
+    for (function, package) in [
+        ("a.io/db/wal.(*Log).Save.func1", "a.io/db/wal"),
+        ("main.serve", "main"),
+        ("<ledger::store::Log as raft::Storage>::append", "ledger::store"),
+        ("ledger::main", "ledger"),
+        ("write_page", ""),
+    ] {
+        assert_eq!(package_of(function), package);
     }
 }

@@ -184,6 +184,10 @@ impl Scheduling for Context<'_, '_> {
         }
     }
 
+    fn storing_through(&mut self, function: &str) {
+        self.world.recorder.watcher.storing(function);
+    }
+
     fn computed(&mut self, steps: u64) {
         self.world.recorder.watcher.computed(steps);
     }

@@ -368,6 +368,12 @@ impl Watcher for Extractor<'_> {
         }
     }
 
+    fn storing(&mut self, function: &str) {
+        if let Some(visits) = &mut self.seen.visits {
+            visits.storing.insert(crate::explore::census::package_of(function).into());
+        }
+    }
+
     fn computed(&mut self, steps: u64) {
         self.steps += steps;
     }

@@ -6,8 +6,8 @@
 
 use super::Context;
 use crate::expand::Mutator;
-use reprise_plan::FaultKind::{Crash, PowerLoss, SiteStall};
-use reprise_plan::{Action, CrashPoint, Happening, Plan, Span, StallSite, Target, Trigger};
+use reprise_plan::FaultKind::{Crash, Lull, PowerLoss, SiteStall};
+use reprise_plan::{Action, Chance, CrashPoint, Happening, Plan, Span, StallSite, Target, Trigger};
 
 const OCCASIONAL_PERCENT: u32 = 20;
 /// The share of stalls that go where an earlier one saw another thread change what its own was about to use.
@@ -17,6 +17,10 @@ const KILLS_PERCENT: u32 = 40;
 const AMID_FAULTS_PERCENT: u32 = 25;
 const KILLS_MAX: u64 = 10;
 const STALLS_PER_KILL_MAX: u64 = 3;
+const DRAWS_FOR_STORAGE: u32 = 8;
+const LULL_PERCENT: u32 = 80;
+/// How much likelier the operations that every run has become. Those are the writes.
+const ESSENTIAL_FACTOR: u32 = 4;
 const OUTLASTS_KILL_BY: Span = Span::millis(1);
 const OCCASIONAL_STALLS_MAX: u64 = 32;
 
@@ -56,9 +60,23 @@ fn steady_site(context: &mut Context<'_>) -> Option<String> {
     contested.or_else(|| Some(context.features.census.steady.pick(context.rng)?.0))
 }
 
-/// A system that serves promptly, with enough keys that a lost write is not soon overwritten.
+/// A kill does harm only through what is on the disk, so most are spent on the code that leads there.
+fn site_near_storage(context: &mut Context<'_>) -> Option<String> {
+    for _ in 1..DRAWS_FOR_STORAGE {
+        let site = steady_site(context)?;
+        if context.features.census.is_near_storage(&site) {
+            return Some(site);
+        }
+    }
+    steady_site(context)
+}
+
+/// A system that serves promptly and writes much, with enough keys that a lost write is not soon overwritten.
 fn well(mut mutator: Mutator<'_>) -> Mutator<'_> {
     mutator.make_well(100);
+    let essential = &mutator.rules().workload.essential;
+    let weights = mutator.plan.workload.mix.iter_mut().filter(|(name, _)| essential.contains(name));
+    weights.for_each(|(_, weight)| *weight = weight.saturating_mul(ESSENTIAL_FACTOR));
     (mutator.plan.workload.keys, mutator.plan.workload.key_skew) = (mutator.rules().workload.keys.high, 1);
     mutator
 }
@@ -85,10 +103,20 @@ fn kill_at_steady_sites(context: &mut Context<'_>, mut mutator: Mutator<'_>) -> 
     for _ in 0..mutator.rng.between(KILLS_MAX / 2, KILLS_MAX) {
         let target = Target::Nodes(vec![mutator.any_node()]);
         for _ in 0..stalls_per_kill {
-            mutator.add(at, delay + OUTLASTS_KILL_BY, target.clone(), Action::SiteStall(steady_site(context)?));
+            mutator.add(at, delay + OUTLASTS_KILL_BY, target.clone(), Action::SiteStall(site_near_storage(context)?));
         }
+        // The others can save half of an update only if they have something to save.
+        let lead = mutator.reaction_times(3, 8);
+        mutator.add_steady_load(at.saturating_sub(lead), at + lead / 4);
         last = at + delay + kill_after_stall(&mut mutator, at, delay)?;
-        at = last + mutator.reaction_times(20, 60);
+        let next = last + mutator.reaction_times(30, 60);
+        // Further writes would hide a loss before the restarted node is asked.
+        if mutator.one_of(&[Lull]).is_some() && mutator.rng.percent(LULL_PERCENT) {
+            let (on, lasts) = (after_stall(Span::ZERO), (next - at).saturating_sub(lead * 2));
+            let lull = Action::Lull { per_million: Chance::CERTAIN, except: None };
+            mutator.add_on(at, Some(on), lasts, Target::All, lull);
+        }
+        at = next;
     }
     Some(mutator.close(last))
 }
@@ -98,11 +126,14 @@ fn delay_of_kills(mutator: &mut Mutator<'_>) -> Span {
     if mutator.rng.percent(10) { Span::ZERO } else { mutator.reaction_times(2, 25) }
 }
 
+fn after_stall(delay: Span) -> Trigger {
+    Trigger { after: Some(Happening::SiteStall), delay, ..Trigger::default() }
+}
+
 /// Returns how long the node stays down.
 fn kill_after_stall(mutator: &mut Mutator<'_>, at: Span, delay: Span) -> Option<Span> {
     let (kill, down_for) = (mutator.plain(&[Crash, PowerLoss])?, mutator.reaction_times(0, 2));
-    let on = Trigger { after: Some(Happening::SiteStall), delay, ..Trigger::default() };
-    mutator.add_on(at, Some(on), down_for, Target::Prober, kill);
+    mutator.add_on(at, Some(after_stall(delay)), down_for, Target::Prober, kill);
     mutator.plan.faults.last_mut()?.crash_point = Some(CrashPoint::default());
     Some(down_for)
 }
