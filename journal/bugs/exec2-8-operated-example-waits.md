@@ -12,3 +12,5 @@ The example's operator did that only in seeds that happened to draw the step.
 | Turn off spares and wipes | It would test less. |
 | Have reprise call a step with `"accept_loss"` whenever a system is stuck after damage | It would excuse lost writes, and the stalls of every other system with such a step. |
 | **A client that recovers after that one wait has lasted 20 s** | Chosen. No loss is accepted, and any other wait still fails the run. |
+
+The cost is that this example would not notice a store that waits with `replaced_process` for no reason. The checks of `chainkv/sim` judge each wait's cause.

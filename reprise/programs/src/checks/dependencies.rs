@@ -72,7 +72,12 @@ fn is_in(name: &str, place: &str) -> bool {
         version.is_some_and(|version| version.starts_with(|first: char| first.is_ascii_digit()))
     };
     let module = format!("{}::", name.replace('-', "_"));
-    place.trim_start_matches(['<', '&']).starts_with(&module) || place.split('/').any(is_its_folder)
+    // The program may implement a trait of its own for a dependency's type.
+    let is_usual_trait =
+        |name: &str| ["core::", "std::", &module].iter().any(|start| name.starts_with(start));
+    let is_its_function = place.trim_start_matches(['<', '&']).starts_with(&module)
+        && place.split_once(" as ").is_none_or(|(_, name)| is_usual_trait(name));
+    is_its_function || place.split('/').any(is_its_folder)
 }
 
 #[test]
@@ -93,6 +98,7 @@ fn only_the_place_of_a_crash_decides_whose_it_is() {
     assert!(!is_inside("redb", panic, "at redb-derive-1.0.0/src/lib.rs:7", ""));
     assert!(is_inside("raft-engine", crash, "SIGSEGV in <raft_engine::Log>::read", ""));
     assert!(!is_inside("redb", crash, "SIGSEGV in ledger::redb::open", ""));
+    assert!(!is_inside("redb", crash, "SIGSEGV in <redb::Table as ledger::Store>::get", ""));
     assert!(is_inside(
         "vendor/zip/",
         crash,

@@ -92,6 +92,12 @@ impl SqlClients {
         if texts.chain(&self.database).chain(&self.swap).any(|text| text.contains('\0')) {
             return Err("* cannot contain a zero byte".into());
         }
+        let write = self.write.trim_start().to_lowercase();
+        if write.starts_with("update ") && !write.contains("insert ") {
+            return Err(
+                "write must also insert a row that is missing, or it would seem to be lost".into(),
+            );
+        }
         check_placeholders([Some(self.read.clone()), Some(self.write.clone()), self.swap.clone()])
     }
 

@@ -368,7 +368,7 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
         && !file.profile.contains_key("only_faults")
     {
         let rule =
-            format!("settings.{CLIENT_LATENESS} = {{ range = [3000, 100000], percent = 60 }}");
+            format!("settings.{CLIENT_LATENESS} = {{ range = [3000, 200000], percent = 40 }}");
         overlay(&mut profile, table(&rule));
     }
     if !file.profile.contains_key("duration") {

@@ -7,7 +7,9 @@ use reprise_plan::{Action, Burst, Chance, FaultKind, Pick, Span, Target};
 const BUGGIFY_PERCENT: u32 = 60;
 const SITES_MAX: u64 = 30;
 const ECHOES_PERCENT: u32 = 40;
-const SLOW_THREADS_PERCENT: u32 = 40;
+const SLOW_THREADS_PERCENT: u32 = 25;
+/// A stall's chance times its greatest length. With less, work hardly overlaps, and with more, none gets done.
+const STALL_PER_POINT_US: [u64; 2] = [30, 250];
 const LULLS_PERCENT: u32 = 45;
 /// Longer than a short plan's faults go on, in reaction times.
 const THROUGHOUT: u64 = 100;
@@ -28,26 +30,29 @@ impl Mutator<'_> {
         if self.rng.percent(ECHOES_PERCENT) {
             self.add_echoes();
         }
-        if self.kinds.contains(&FaultKind::ThreadStall) && self.rng.percent(SLOW_THREADS_PERCENT) {
+        if self.tries_slow_threads() {
             let last = self.plan.faults.iter().map(|fault| fault.at).max().unwrap_or_default();
             self.add_slow_threads(last + self.reaction_time());
         }
     }
 
+    /// Draws no luck for a system that has no threads.
+    pub(super) fn tries_slow_threads(&mut self) -> bool {
+        self.kinds.contains(&FaultKind::ThreadStall) && self.rng.percent(SLOW_THREADS_PERCENT)
+    }
+
     /// Stalls threads so often that computing takes time beside IO, and a woken thread runs late. Their
     /// work then overlaps as on a busy machine. See journal/pace.md.
-    fn add_slow_threads(&mut self, until: Span) {
+    pub(super) fn add_slow_threads(&mut self, until: Span) {
         let rule = &self.rules().faults[&FaultKind::ThreadStall];
-        let often =
-            Range { low: rule.per_million.low.max(rule.per_million.high / 20), ..rule.per_million };
-        let long = Range { low: rule.by.low.max(rule.by.high / 20), ..rule.by };
-        let per_million = Chance(often.log_uniform(&mut self.rng));
-        let by = crate::expand::rounded(long.log_uniform(&mut self.rng));
-        self.add_throughout(
-            (Span::ZERO, until),
-            Target::All,
-            Action::ThreadStall { per_million, by },
-        );
+        let low = rule.per_million.low.max(rule.per_million.high / 20);
+        let per_million = Range { low, ..rule.per_million }.log_uniform(&mut self.rng);
+        let per_point = self.rng.log_uniform(STALL_PER_POINT_US[0], STALL_PER_POINT_US[1]);
+        let by =
+            Span::micros(per_point * u64::from(Chance::CERTAIN.0) / u64::from(per_million.max(1)));
+        let by = crate::expand::rounded(by).clamp(rule.by.low, rule.by.high);
+        let action = Action::ThreadStall { per_million: Chance(per_million), by };
+        self.add_throughout((Span::ZERO, until), Target::All, action);
     }
 
     fn add_echoes(&mut self) {
