@@ -100,7 +100,8 @@ impl<'a> Mutator<'a> {
             // Other faults would keep a small system down for most of the run.
             let until = self.reaction_times(100, 250);
             self.add_slow_threads(until);
-            return self.close(until.saturating_sub(self.reaction_time()));
+            let earliest = until.saturating_sub(self.reaction_time());
+            return self.close(earliest);
         }
         // The cluster's first boot happens only once, so some plans aim at it.
         let at = if self.rng.percent(4) { self.reaction_times(0, 40) } else { self.warm_up() };
