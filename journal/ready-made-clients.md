@@ -16,3 +16,14 @@ The trial at first took its mix of operations from a seed. That left swaps out, 
 ## Reading back
 When a node boots, the clients read through it the eight keys that were last written before it went down, and the two newest. They ask one at a time, every 50 ms until it answers.
 At first they asked only when some other event came, so a plan that had been shrunk to no load never did. They now have a timer.
+
+## Results
+Each is a default hunt of up to 120 core-seconds, on a busy machine with 32 cores. No description has a program of ours.
+
+| System | As it is | With a planted setting | Found after, in core-seconds |
+|---|---|---|---|
+| etcd 3.4 over HTTP | 4 of 4 pass | Serializable reads | 38, 45, 59 |
+| PostgreSQL 15 | 5 of 5 pass | No synchronous commit | 18, 20, 33 |
+| MariaDB 10.11 | See below | No flush at a commit | 20, 24, 31 |
+
+The gain of reading back was not measured by itself on a real system.
