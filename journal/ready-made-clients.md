@@ -24,6 +24,9 @@ Each is a default hunt of up to 120 core-seconds, on a busy machine with 32 core
 |---|---|---|---|
 | etcd 3.4 over HTTP | 4 of 4 pass | Serializable reads | 38, 45, 59 |
 | PostgreSQL 15 | 5 of 5 pass | No synchronous commit | 18, 20, 33 |
-| MariaDB 10.11 | See below | No flush at a commit | 20, 24, 31 |
+| MariaDB 10.11 | 3 of 4 have a finding | No flush at a commit | 20, 24, 31 |
+
+MariaDB's findings were `stale read` and `sh does not stop`. We traced one of the first: during a disk stall a read saw a write that had not been acknowledged, and a crash undid it.
+So a commit is visible before it is durable. The second was not traced.
 
 The gain of reading back was not measured by itself on a real system.
