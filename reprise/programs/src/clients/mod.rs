@@ -184,9 +184,13 @@ fn note_reply(op: Op, reply: Option<Reply>, said: impl FnOnce() -> String) {
     let (name, has_worked) = match (op, reply) {
         // No key holds that, so such a swap cannot succeed.
         (Op::Swap { expected: 0, .. }, _) => return,
-        (Op::Swap { .. }, _) => ("swap", matches!(reply, Some(Reply::Done(..GARBAGE)))),
+        (Op::Swap { .. }, _) => {
+            ("swap", matches!(reply, Some(Reply::Done(value)) if value != GARBAGE))
+        }
         (Op::Write { .. }, _) => ("write", matches!(reply, Some(Reply::Done(_)))),
-        (Op::Read { .. }, _) => ("read", matches!(reply, Some(Reply::Done(1..GARBAGE)))),
+        (Op::Read { .. }, _) => {
+            ("read", matches!(reply, Some(Reply::Done(value @ 1..)) if value != GARBAGE))
+        }
     };
     note_answer(name, has_worked, said);
 }
