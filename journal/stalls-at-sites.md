@@ -51,7 +51,8 @@ The others can save half of an update only if they have something to save, and f
 etcd has 208 steady atomic sites, 3,599 shared and 7,199 others. Of the atomic ones 82 are in gRPC, and about four lie in the window. No filter by name is general.
 So most kills go to packages that have been seen on the stack of a sync.
 
-MEASURED
+With the load and that choice together, three trials of the specialist alone found a stale read in 92, 117 and 150 core-seconds, after 30, 44 and 82 runs. They were not shrunk. One plan has a kill at the known site.
+The two changes were not measured apart in whole hunts. A default hunt gives this specialist about a fifth of its time, so it will need several times as long.
 
 ## Kills at an answer
 
