@@ -56,7 +56,7 @@ pub struct RecheckTask {
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
 /// change which bug that is. Nor must one that shrinks a twin with no base, and may slip to the old bug.
 fn rank(finding: &Finding) -> (bool, bool, bool) {
-    (finding.ignored, !finding.shrunk, finding.variations.failed_on_base.is_none())
+    (finding.ignored, !finding.shrunk, finding.attribution.is_none())
 }
 
 impl RecheckTask {
@@ -156,7 +156,8 @@ impl RecheckTask {
         (self.gone_on, self.verified) = (Some(fix.build), Some(fix.passes));
     }
 
-    /// From now on the failures that have passed on a fix only get a spot check.
+    /// From now on the failures that have passed on a fix only get a spot check. It goes by names alone, so
+    /// an occurrence that has gained failures since must come from another task, as it does on a farm.
     pub fn excuse(&mut self, Passes(passed): &Passes) {
         self.backlog.retain(|name| !passed.contains_key(name));
         for failures in &mut self.sample {

@@ -69,10 +69,27 @@ impl Workdir {
         format!("--build ./{name} --profile lots.toml")
     }
 
+    /// The same, but the bugs need a restart, which every run has. `--ignore` has only words to go by for a
+    /// bug that needs no fault.
+    pub fn plant_after_restart(&self, name: &str, bugs: &[&str]) -> String {
+        let options = self.plant(name, &[&["# after a restart"], bugs].concat());
+        let crashes = "faults.crash = { percent = 100, every = '300ms', lasts = '50ms' }";
+        self.write("restarts.toml", &format!("{}\n{crashes}", self.read("lots.toml")));
+        options.replace("lots.toml", "restarts.toml")
+    }
+
     /// The lot that a seed draws.
     pub fn lot(&self, seed: u64) -> u64 {
         let plan = self.json(0, &format!("plan {seed} {}", self.plant("lots", &[])));
         number(&plan["settings"]["lot"]) % 10_000
+    }
+
+    /// Overwrites the start of some text in the source that a build carries. Its code stays as it is.
+    pub fn edit_source(&self, build: &str, old: &str, new: &str) {
+        let mut executable = std::fs::read(self.path(build)).unwrap();
+        let start = executable.windows(old.len()).rposition(|bytes| bytes == old.as_bytes());
+        executable[start.unwrap()..][..new.len()].copy_from_slice(new.as_bytes());
+        std::fs::write(self.path(build), executable).unwrap();
     }
 
     /// `reprise` with these words, among which `CLEAN`, `BUGGY` and `STUCK` stand for those builds.
