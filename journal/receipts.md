@@ -31,7 +31,6 @@ Deleted: rounds, the search for twins by marks, roads, the handling of new probe
 | When is a change blamed? | If a search of the base near the shrunk plan finds nothing. | `checkpoint-on-new-chain` was `introduced`, 17 to 0, though the base has that symptom in many seeds. Blame now also needs that no failure of the base under the unshrunk plans matches the filter. That was not enough: the next trial blamed it for a lost write, 16 to 0 in 896. So a failure under faults is not blamed if the base is known to break its property. |
 | A bug that has moved to other nodes or calls | One sweep over both sorts of place. | A bug at one count of calls fails at every node, so the change seemed to have three places for one. Each sort is swept by itself. A window that grows is `undecided`. |
 | Histories that are too hard | At most one run in 50, as before. | `apply-before-passing-on-syncs` ended as `unsupported`. The base's `timed-out-write-refused` makes such histories, and a run meets them only since it goes past that violation. Such a run now needs that violation's receipt. |
-| Should a run with an ignored violation count as cut short? | Not built. | A gate of the store checks about five seeds, and the base fails about two in three. One harmless gate in eight would have no verdict, by arithmetic. So an ignored violation of linearizability can still hide others in its run. |
 
 ## Results
 

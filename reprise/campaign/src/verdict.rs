@@ -213,8 +213,8 @@ impl WorkDone<'_> {
     fn untested(&self) -> Option<String> {
         Some(if let Some(runs) = self.ended_by_ignored_failures() {
             format!(
-                "has tested little, since an ignored failure ended {runs} before the final \
-                 checks; fix that first, or use a profile that avoids it"
+                "has tested little, since an ignored failure kept {runs} from being checked to \
+                 the end; fix that first, or use a profile that avoids it"
             )
         } else if let Some(unused) = self.unused_input() {
             unused
@@ -277,12 +277,15 @@ impl WorkDone<'_> {
 
     /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names
     /// the runs, if nearly all of one kind ended so. Short runs cannot stand in for reference seeds,
-    /// since they may be over before the failure is due.
+    /// since they may be over before the failure is due. They can for a seed that only ignored a violation
+    /// of linearizability, since a short hunt has so few seeds that all may have done so by chance.
     fn ended_by_ignored_failures(&self) -> Option<String> {
-        let Totals { seeds_cut_short, seeds_checked, guided, .. } = *self.totals;
+        let Totals { seeds_cut_short, seeds_unchecked, seeds_checked, guided, .. } = *self.totals;
+        let all_runs = seeds_checked.saturating_add(guided.runs);
         let kinds = [
-            (seeds_cut_short, seeds_checked, "seed"),
+            (seeds_cut_short.saturating_sub(seeds_unchecked), seeds_checked, "seed"),
             (guided.cut_short, guided.runs, "short run"),
+            (seeds_cut_short.saturating_add(guided.cut_short), all_runs, "run"),
         ];
         let (ended, all, kind) = kinds.into_iter().find(|&(ended, all, _)| {
             all.saturating_sub(ended) < all.div_ceil(RUNS_PER_WHOLE_RUN_MAX)
