@@ -89,6 +89,8 @@ pub(crate) struct Kernel {
     pub threads: Slab<Box<Thread>>,
     pub io: Io,
     pub clock: Clock,
+    /// How many nanoseconds a thread may be late after a wait.
+    pub lateness_max: u64,
     /// The thread that is running, and its process.
     pub current: ThreadId,
     pub current_process: ProcessId,
@@ -324,6 +326,7 @@ impl Kernel {
             threads: Slab::default(),
             io: Io::new(machine(host), luck),
             clock: Clock::default(),
+            lateness_max: 0,
             current: 0,
             current_process: MAIN,
             scheduler: scheduler::Scheduler::default(),

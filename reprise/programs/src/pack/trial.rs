@@ -16,6 +16,7 @@ use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
 use crate::readiness::stated_conditions;
 use crate::system::Programs;
+use reprise::registers::LINEARIZABILITY;
 use reprise::{Inspector, NodeId, Profile, Span};
 use reprise_plan::{Outcome, Plan, Seed, Violation};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub const COMMAND: &str = "trial";
 
 /// A system that has had so many events is at work, and not waiting to be set up.
 const WAITING_EVENTS_MAX: u64 = 20_000;
+
+/// With so few keys, even a short run reads and swaps what it has written.
+const TRIED_KEYS: u32 = 2;
 
 /// `None` except during a trial, so that an ordinary run leaves this as it found it.
 static SEEN: Mutex<Option<Trial>> = Mutex::new(None);
@@ -162,6 +166,13 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
     })?;
     let mut plan = reprise::expand::<Programs>(&profile, Seed(0));
     plan.faults.clear();
+    // A seed leaves some operations out, and each of the user's templates must be tried.
+    if let Some(clients) =
+        loaded().description.ready_made.as_ref().filter(|clients| clients.has_templates())
+    {
+        plan.workload.mix = clients.operations().iter().map(|&name| (name.into(), 1)).collect();
+        plan.workload.keys = TRIED_KEYS;
+    }
 
     let seen = Trial { uses_sdk: mentions_sdk(), ..Trial::default() };
     *SEEN.lock().expect("no run has begun") = Some(seen);
@@ -205,6 +216,13 @@ fn learn_families(run_with_other_luck: impl FnOnce()) {
 }
 
 fn check(outcome: Outcome) -> Result<(), PackError> {
+    // A run that ended early may not have given each template its chance.
+    let is_whole = |violation: &Violation| {
+        [liveness::LIVENESS.0, LINEARIZABILITY.0].contains(&&*violation.property)
+    };
+    if outcome.violation.as_ref().is_none_or(is_whole) {
+        note(|trial| trial.answers.check()).transpose().map_err(PackError::Invalid)?;
+    }
     if outcome.violation.is_none() {
         note(|trial| super::roles::check_trial(&loaded().description, trial)).transpose()?;
     }
