@@ -31,6 +31,9 @@ Levels are sized from the last one. Once IDs outweigh the accounts, accounts lie
 So a merge of the fresh runs now deals their entries to two stacks of levels. A checkpoint is still one table and one sync. The manifest's layout is unchanged, since a level's first key shows its stack, and no earlier format has a key in that range.
 IDs that come in order stay in a single level. Each is written in its checkpoint and in one merge, and a little more for the last table, which the next merge overlaps.
 
+A cold `GET` of an account costs no more beside 4,000,000 timed IDs. In three runs each, one core made 115,000, 112,000 and 105,000 a second without IDs, and 111,000, 110,000 and 105,000 with them.
+Those are by the thread's CPU time, with files in memory, on a busy machine. By the wall clock, single runs differed by a third either way, which is easy to take for a cost of IDs.
+
 ## What it costs
 - The disk grows by 79 bytes a transfer, or 164 GB a day at 24,000 a second. A transaction's reply is kept whole, up to 64 KiB.
 - **Random IDs miss the goal** of 0.05 reads and 300 bytes. They write under a third of what buckets did, but read more once their filters and indexes outgrow the cache. No design with bounded memory can tell that a random ID is new without a read.
