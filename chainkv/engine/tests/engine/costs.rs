@@ -187,7 +187,7 @@ fn merges_that_do_not_fit_are_made_in_smaller_steps() {
             let capacity = device.bytes_used() * 8 / 5;
             device.state().capacity = Some(capacity);
         }
-        let keys = (0..if round == 0 { 20_000 } else { 25 }).map(|_| key(rng.below(800)));
+        let keys = (0..if round == 0 { 20_000 } else { 32 }).map(|_| key(rng.below(800)));
         let mut changes = Vec::from_iter(keys.map(|key| (key, Some(vec![round; 200].into()))));
         changes.sort();
         contents.note(&changes);
