@@ -1,13 +1,16 @@
 //! A wrapper around the host, with typed messages and named timers.
 
-use crate::links::{ClientTraffic, Links};
+use crate::links::{ClientTraffic, Links, Traffic};
 use crate::streams::Streams;
-use crate::{Entry, Epoch, LineageId, Message, Position};
+use crate::{Entry, Epoch, LineageId, Message, Position, RequestId};
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId, Span, TimerId};
 
 const PADDING_BYTES_MAX: u32 = 64 << 10;
+
+/// Longer than an ordinary packet, so that a wrong MTU shows.
+const DUMMY_ENTRY_BYTES: usize = 2 << 10;
 
 /// A replica's timers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,11 +23,22 @@ pub enum Timer {
     Resume,
     /// Lets new clients in again, after a flood of them.
     Accept,
+    /// Runs while a client's request is outstanding, and ends each heat of pings.
+    Lookout,
+    /// Goes off at once, so that an empty event can be timed.
+    Stopwatch,
 }
 
 impl Timer {
     /// Every timer, indexed by its [`TimerId`].
-    pub const ALL: [Timer; 4] = [Timer::Tick, Timer::Proposer, Timer::Resume, Timer::Accept];
+    pub const ALL: [Timer; 6] = [
+        Timer::Tick,
+        Timer::Proposer,
+        Timer::Resume,
+        Timer::Accept,
+        Timer::Lookout,
+        Timer::Stopwatch,
+    ];
 }
 
 /// The part of [`Io`] that is kept between handlers.
@@ -67,9 +81,9 @@ impl Io<'_> {
             if streams.carries(node) {
                 streams.send(self.host, node, buffer);
             } else if message.is_expedited() {
-                self.host.send_expedited(node, buffer);
+                links.expedite(self.host, node, message.traffic(), buffer);
             } else {
-                links.send(self.host, node, message.subject(), buffer);
+                links.send(self.host, node, message.subject(), message.traffic(), buffer);
             }
         }
     }
@@ -83,7 +97,7 @@ impl Io<'_> {
         entries: &[&Entry],
     ) {
         Message::encode_append(epoch, after, entries, self.outbox.lineage, &mut self.outbox.buffer);
-        self.outbox.links.send(self.host, to, None, &self.outbox.buffer);
+        self.outbox.links.send(self.host, to, None, Traffic::Chain, &self.outbox.buffer);
     }
 
     /// Sends a probe of this many bytes, in parts so that neither end needs a long buffer.
@@ -94,6 +108,18 @@ impl Io<'_> {
             bytes -= padding.len() as u32;
             self.send(to, Message::Probe { number: (bytes == 0).then_some(number), padding });
         }
+    }
+
+    /// Sends an entry that no node takes, but that travels as a real one does.
+    pub(crate) fn send_dummy_entry(&mut self, to: NodeId) {
+        let request = RequestId { node: self.me, session: 0, lane: 0, sequence: 0 };
+        let entries =
+            alloc::vec![Entry::Request { request, commands: alloc::vec![0; DUMMY_ENTRY_BYTES] }];
+        self.outbox.links.padded(to, DUMMY_ENTRY_BYTES as u64);
+        self.send(
+            to,
+            Message::Append { epoch: Epoch::default(), after: Position::default(), entries },
+        );
     }
 
     pub(crate) fn set_timer(&mut self, timer: Timer, after: Span) {

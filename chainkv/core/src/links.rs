@@ -5,6 +5,7 @@ use crate::NODES;
 use crate::chain::{NodeSet, all_nodes};
 use crate::message::Subject;
 use crate::window::Window;
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId};
 
@@ -17,6 +18,25 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
+
+/// Messages are counted in four kinds, since the loss of each means something else.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Heartbeats,
+    /// Dummy entries and copies of the log, which any link may carry, whatever part its ends play.
+    Probes,
+    /// What members and proposers exchange.
+    Chain,
+    /// Gateways' requests, and their answers.
+    Requests,
+}
+
+impl Traffic {
+    pub(crate) const KINDS: usize = 4;
+}
+
+/// How many messages of each kind a link has been given. The numbers wrap.
+pub type Counts = [u16; Traffic::KINDS];
 
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);
@@ -35,6 +55,9 @@ struct Link {
     padding: u64,
     carried: Window,
     long_messages: Vec<LongMessage>,
+    /// The messages that are known to have left, and [`Link::sent`] just after each of the others.
+    counts: Counts,
+    uncounted: VecDeque<(u64, Traffic)>,
 }
 
 struct LongMessage {
@@ -52,6 +75,7 @@ impl Links {
         host: &mut dyn Host,
         to: NodeId,
         subject: Option<Subject>,
+        traffic: Traffic,
         bytes: &[u8],
     ) {
         let link = &mut self.0[to.index()];
@@ -66,11 +90,37 @@ impl Links {
         host.send(to, bytes);
         link.sent += bytes.len() as u64;
         let end = link.sent;
+        link.uncounted.push_back((end, traffic));
         link.long_messages.extend(subject.map(|it| LongMessage {
             subject: it,
             end,
             busy_ticks: 0,
         }));
+    }
+
+    /// Sends a message that overtakes the others.
+    pub(crate) fn expedite(
+        &mut self,
+        host: &mut dyn Host,
+        to: NodeId,
+        traffic: Traffic,
+        bytes: &[u8],
+    ) {
+        host.send_expedited(to, bytes);
+        self.0[to.index()].count(traffic);
+    }
+
+    /// Counts the messages that have left for each peer. What waits behind other data is not lost.
+    pub(crate) fn counts(&mut self, host: &mut dyn Host) -> [Counts; NODES] {
+        for (to, link) in
+            all_nodes().zip(&mut self.0).filter(|(_, link)| !link.uncounted.is_empty())
+        {
+            let left = link.left(host, to);
+            while let Some((_, traffic)) = link.uncounted.pop_front_if(|(end, _)| *end <= left) {
+                link.count(traffic);
+            }
+        }
+        self.0.each_ref().map(|link| link.counts)
     }
 
     /// Notes that this much of what was sent is only there to probe the link.
@@ -130,6 +180,10 @@ impl ClientTraffic {
 }
 
 impl Link {
+    fn count(&mut self, traffic: Traffic) {
+        self.counts[traffic as usize] = self.counts[traffic as usize].wrapping_add(1);
+    }
+
     fn measure(&mut self, left: u64) {
         let bytes = left.saturating_sub(self.left_at_tick);
         self.left_at_tick += bytes;

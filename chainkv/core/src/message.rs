@@ -4,6 +4,7 @@
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
+use crate::links::{Counts, Traffic};
 use crate::{
     BootId, Chain, Entry, Epoch, History, Lineage, LineageId, Member, NODES, Position, Processes,
     RequestId, Route, Seat, codec,
@@ -26,12 +27,19 @@ pub const WIRE_VERSION: u8 = 12;
 pub enum Message {
     /// Sent periodically to every node. It guides decisions about liveness. If the sender hears under
     /// three voters, it adds all else that it judges a quorum by, so that all nodes judge alike.
-    Heartbeat { status: Status, seat: Option<Seat>, processes: Option<Box<Processes>> },
+    /// `sent` counts the messages that have left it for each peer, so that those can tell what was lost.
+    Heartbeat {
+        status: Status,
+        seat: Option<Seat>,
+        processes: Option<Box<Processes>>,
+        sent: [Counts; NODES],
+    },
 
     /// Gateway to head: please append this. The gateway will wait this much longer for the answer.
     /// It is urgent if it is a registration, or a client whose commands keep timing out depends on it.
     Submit { entry: Entry, time_left_ms: u32, is_urgent: bool },
-    /// Down the chain: these entries follow `after`.
+    /// Down the chain: these entries follow `after`. One of the default epoch, which no chain has, only
+    /// tries whether a link carries entries.
     Append { epoch: Epoch, after: Position, entries: Vec<Entry> },
     /// Down the chain: the sender and every member before it have synced everything up to `index`.
     Synced { epoch: Epoch, index: u64 },
@@ -48,15 +56,16 @@ pub enum Message {
     ReadDone { read: ReadId, index: u64, leased: bool, replies: Vec<u8> },
     /// Tail to gateway: the read asked for the lease, and there is none.
     ReadRefused { read: ReadId, why: Refusal },
-    /// Tail to members: are you still in this epoch?
-    Renew { epoch: Epoch, round: u64 },
+    /// Tail to members: are you still in this epoch? Only a tail that `reads_alone` answers any read by
+    /// its lease, with no round of its own.
+    Renew { epoch: Epoch, round: u64, reads_alone: bool },
     /// Member to tail: yes, and this is my wall clock's reading.
     Renewed { epoch: Epoch, round: u64, wall: WallTime },
 
     /// Proposer to everyone: promise never to take part in an earlier epoch again.
     Seal { epoch: Epoch },
     /// The answer, once that promise and its signature in `seat` are durable. The sender has answered no
-    /// renewal, in any epoch, for `unrenewed_ms`.
+    /// renewal of a tail that reads alone, in any epoch, for `unrenewed_ms`.
     Sealed { status: Status, seat: Seat, processes: Box<Processes>, unrenewed_ms: u32 },
     /// Proposer to its quorum: are you still sealed? If in `chain`, first hold exactly `log`.
     /// `processes` is what the whole quorum knew. `child` is the lineage that the chain will begin, if any.
@@ -98,10 +107,15 @@ pub enum Message {
     Probe { number: Option<u64>, padding: Vec<u8> },
     /// The answer.
     Probed { number: u64 },
+
+    /// A client is waiting: are you there? Each node has `missed` so many of the sender's heats in a row.
+    Ping { boot: BootId, heat: u64, missed: [u8; NODES] },
+    /// The answer.
+    Pong { boot: BootId, heat: u64, missed: [u8; NODES] },
 }
 
 layout!(enum Message {
-    0: Heartbeat { status, seat, processes },
+    0: Heartbeat { status, seat, processes, sent },
     1: Submit { entry, time_left_ms, is_urgent },
     2: Append { epoch, after, entries },
     3: Ack { epoch, index },
@@ -110,7 +124,7 @@ layout!(enum Message {
     6: Read { read, mode, commands },
     7: ReadDone { read, index, leased, replies },
     8: ReadRefused { read, why },
-    9: Renew { epoch, round },
+    9: Renew { epoch, round, reads_alone },
     10: Renewed { epoch, round, wall },
     11: Seal { epoch },
     12: Sealed { status, seat, processes, unrenewed_ms },
@@ -126,6 +140,8 @@ layout!(enum Message {
     22: Probe { number, padding },
     23: Probed { number },
     24: SnapshotLent { catalog },
+    25: Ping { boot, heat, missed },
+    26: Pong { boot, heat, missed },
 });
 
 /// What a process says about itself.
@@ -159,8 +175,6 @@ pub struct Status {
     pub hears: NodeSet,
     /// Those of them that it has heard within `silence_ms`. Load on a thin network excuses the rest.
     pub hears_on_time: NodeSet,
-    /// The peers whose heartbeats have lately had a gap.
-    pub missed_from: NodeSet,
     /// It is in a chain, and sees nothing wrong with it.
     pub healthy: bool,
     /// It is forming a chain.
@@ -173,15 +187,10 @@ pub struct Status {
     pub damaged: bool,
     /// Why no chain should have it, if it is far slower than most.
     pub slow: Option<Slowness>,
-    /// As a member of a chain that has started, how far it and all before it have synced.
-    pub synced: u64,
-    /// Likewise, how far it has committed.
-    pub committed: u64,
-    /// The peers whose heartbeats reach it, while their entries or acknowledgements do not. If it names
-    /// itself too, it lacks only their answers to its gateway's requests.
-    pub lacks_from: NodeSet,
-    /// Its disk may be slow to read, so all nodes should time some reads of their own.
-    pub doubts_reads: bool,
+    /// Its chain's entries or renewals have lately stood still.
+    pub is_late: bool,
+    /// It has late work or doubts itself, so all nodes should time their probes.
+    pub calls_race: bool,
     /// What it measures of itself, for its peers to compare theirs with.
     pub delays: Delays,
     /// The peers to which it has lately sent more than the link could take at once.
@@ -198,8 +207,8 @@ pub struct Status {
 layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, voted_series,
     blank, restored, has_data, forcing, route,
-    hears, hears_on_time, missed_from, healthy, proposing, caught_up, congested, slow, synced, committed,
-    lacks_from, doubts_reads, delays, busy_links, rates, copy_rate, damaged, clocks,
+    hears, hears_on_time, healthy, proposing, caught_up, congested, slow,
+    is_late, calls_race, delays, busy_links, rates, copy_rate, damaged, clocks,
 });
 
 impl Status {
@@ -212,16 +221,6 @@ impl Status {
     pub(crate) fn is_serving(&self) -> bool {
         self.healthy && self.route.is_some_and(|it| it.epoch == self.promised)
     }
-
-    /// Whether `sender`, whose status this is, lacks what `peer` should pass along the chain.
-    pub(crate) fn accuses(&self, sender: NodeId, peer: NodeId) -> bool {
-        self.lacks_from.contains(peer) && !self.lacks_from.contains(sender)
-    }
-
-    /// Whether its gateway lacks answers from `peer`.
-    pub(crate) fn complains_of(&self, sender: NodeId, peer: NodeId) -> bool {
-        self.lacks_from.contains(peer) && self.lacks_from.contains(sender)
-    }
 }
 
 /// How long things take on one node.
@@ -229,23 +228,29 @@ impl Status {
 pub struct Delays {
     /// Its latest syncs of the log, or the one under way.
     pub sync_ms: u32,
+    /// During a race, its latest read that bypassed the cache.
+    pub read_us: u32,
+    /// How many lookups that read may have waited behind.
+    pub lookups: u32,
+    /// During a race, its latest empty job.
+    pub job_ms: u32,
+    /// During a race, its cheapest recent event.
+    pub event_us: u32,
+    /// How late its last two ticks both were.
+    pub tick_ms: u32,
     /// Its second longest round trip to a peer. The longest may be that peer's fault.
     pub round_trip_ms: u32,
     /// Its latest round trip to each peer, less what load may account for.
     pub links_ms: [u32; NODES],
-    /// Its longest recent step of a checkpoint.
-    pub checkpoint_ms: u32,
-    /// Its longest recent round of lookups for the keys of logged commands.
-    pub lookup_ms: u32,
-    /// Its latest single reads of the disk, while some node doubts its own.
-    pub read_ms: u32,
-    /// How many heartbeats it has lately missed, from the peer with the second most.
-    pub missed_heartbeats: u32,
-    /// How late its last two ticks both were, which shows a lack of CPU.
-    pub tick_ms: u32,
+    /// How often each peer's messages have lately been lost, apart from gateways' requests and their answers.
+    pub losses: [u8; NODES],
+    /// The peers whose heartbeats were among them.
+    pub missed_from: NodeSet,
+    /// How often requests and answers have been lost.
+    pub lost_requests: [u8; NODES],
 }
 
-layout!(struct Delays { sync_ms, round_trip_ms, links_ms, checkpoint_ms, lookup_ms, read_ms, missed_heartbeats, tick_ms });
+layout!(struct Delays { sync_ms, read_us, lookups, job_ms, event_us, tick_ms, round_trip_ms, links_ms, losses, missed_from, lost_requests });
 
 /// What the links from one node to each peer carry, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -271,16 +276,19 @@ pub enum Slowness {
     /// Its round trips, its bandwidth, or the messages that it loses.
     #[error("link")]
     Link,
-    /// A checkpoint has stopped, and its memory is full.
+    /// Its background jobs, on which checkpoints depend.
     #[error("checkpoint")]
     Checkpoint,
+    /// Even its cheapest events, or its timers.
+    #[error("processor")]
+    Processor,
     /// The node is not slow, but is about to make a planned stop, and must be left out of the chain
     /// too.
     #[error("stopping")]
     Stopping,
 }
 
-layout!(enum Slowness { 0: Disk, 1: Link, 2: Checkpoint, 3: Stopping });
+layout!(enum Slowness { 0: Disk, 1: Link, 2: Checkpoint, 3: Stopping, 4: Processor });
 
 /// Names one read request, across retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -338,7 +346,7 @@ pub(crate) enum Subject {
 
 impl Message {
     /// The name of each variant, in order.
-    pub const KINDS: [&str; 25] = [
+    pub const KINDS: [&str; 27] = [
         "heartbeat",
         "submit",
         "append",
@@ -364,6 +372,8 @@ impl Message {
         "link_probe",
         "link_probed",
         "snapshot_lent",
+        "ping",
+        "pong",
     ];
 
     /// An encoded message's index in [`Message::KINDS`], without decoding or checking it.
@@ -374,6 +384,21 @@ impl Message {
     /// Whether it overtakes the messages that carry data, so that load cannot pass for a failure.
     pub(crate) fn is_expedited(&self) -> bool {
         self.subject().is_none() && !matches!(self, Message::Append { .. } | Message::Probe { .. })
+    }
+
+    pub(crate) fn traffic(&self) -> Traffic {
+        match self {
+            Message::Append { epoch, .. } if *epoch == Epoch::default() => Traffic::Probes,
+            Message::Fetched { .. } => Traffic::Probes,
+            Message::Heartbeat { .. } => Traffic::Heartbeats,
+            Message::Submit { .. }
+            | Message::Registered { .. }
+            | Message::Written { .. }
+            | Message::Read { .. }
+            | Message::ReadDone { .. }
+            | Message::ReadRefused { .. } => Traffic::Requests,
+            _ => Traffic::Chain,
+        }
     }
 
     /// What it is about, if it is a request or an answer that carries data.

@@ -96,8 +96,12 @@ impl Replica {
     fn try_handle(&mut self, host: &mut dyn Host, event: Event<'_>) -> Result<(), StorageError> {
         let Replica { gateway, protocol, outbox } = self;
         let io = &mut Io { host, me: protocol.me.node, outbox };
+        protocol.note_event(io);
         match event {
-            Event::Message { from, bytes } => match Message::decode(bytes) {
+            Event::Message { from, bytes } => match Message::decode(bytes)
+                .filter(|_| is_node(from))
+                .inspect(|message| protocol.note_message(from, message))
+            {
                 // Its epochs and positions would be taken for ours.
                 Some(message)
                     if Message::lineage(bytes) != Some(protocol.lineage().id)
@@ -105,7 +109,7 @@ impl Replica {
                 {
                     sometimes!(io.host, "wire.other_lineage");
                 }
-                Some(message) if is_node(from) => deliver(io, gateway, protocol, from, message)?,
+                Some(message) => deliver(io, gateway, protocol, from, message)?,
                 _ => {
                     sometimes!(io.host, "wire.damaged_message");
                     gateway.metrics.unreadable_messages += 1;
@@ -141,7 +145,8 @@ impl Replica {
                 Timer::Tick => {
                     let hurry = buggify!(io.host, "tick.early");
                     io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
-                    protocol.tick(io);
+                    let waited = gateway.longest_wait(io.host.now());
+                    protocol.tick(io, waited.unwrap_or_default());
                     protocol.mend(io)?;
                     protocol.check_manifest()?;
                     gateway.tick(io, protocol);
@@ -149,6 +154,11 @@ impl Replica {
                 Timer::Proposer => protocol.proposer_timer(io),
                 Timer::Resume => gateway.resume(io, protocol),
                 Timer::Accept => gateway.pace_newcomers(io),
+                Timer::Lookout => {
+                    let waited = gateway.longest_wait(io.host.now());
+                    protocol.lookout_timer(io, waited);
+                }
+                Timer::Stopwatch => protocol.time_events(io),
             },
             Event::Synced { result, .. } => {
                 sometimes!(io.host, result.is_err(), "log.sync_failed");
@@ -201,6 +211,9 @@ fn advance(
     loop {
         protocol.advance(io)?;
         gateway.follow(io, protocol.route);
+        if gateway.take_has_sent() {
+            protocol.await_answer(io);
+        }
         let Some(message) = io.outbox.to_self.pop_front() else { return Ok(()) };
         deliver(io, gateway, protocol, io.me, message)?;
     }

@@ -37,7 +37,7 @@ pub fn message(bytes: &[u8]) -> String {
         Message::ReadRefused { read, why } => {
             format!("read_refused {:?}/{}: {why}", read.boot, read.number)
         }
-        Message::Renew { epoch, round } => format!("renew in {epoch:?}, round {round}"),
+        Message::Renew { epoch, round, .. } => format!("renew in {epoch:?}, round {round}"),
         Message::Renewed { epoch, round, wall } => {
             format!("renewed in {epoch:?}, round {round}, wall clock {}us", wall.0)
         }
@@ -69,6 +69,8 @@ pub fn message(bytes: &[u8]) -> String {
         Message::SnapshotKeep { after } => format!("snapshot_keep the log after #{after}"),
         Message::Probe { padding, .. } => format!("probe of {} bytes", padding.len()),
         Message::Probed { number } => format!("probed {number}"),
+        Message::Ping { heat, missed, .. } => format!("ping for heat {heat}, missed {missed:?}"),
+        Message::Pong { heat, missed, .. } => format!("pong for heat {heat}, missed {missed:?}"),
     }
 }
 

@@ -386,6 +386,8 @@ impl System for ChainKv {
             Timer::Proposer => "proposer",
             Timer::Resume => "resume",
             Timer::Accept => "accept",
+            Timer::Lookout => "lookout",
+            Timer::Stopwatch => "stopwatch",
         }
     }
 

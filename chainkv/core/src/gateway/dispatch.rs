@@ -93,6 +93,17 @@ impl Gateway {
         })
     }
 
+    /// Whether a request has been sent since the last call.
+    pub(crate) fn take_has_sent(&mut self) -> bool {
+        core::mem::take(&mut self.has_sent)
+    }
+
+    /// How long ago the oldest unanswered request was first sent.
+    pub(crate) fn longest_wait(&self, now: Instant) -> Option<Span> {
+        let in_flight = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
+        in_flight.map(|request| now.since(request.first_sent_at)).max()
+    }
+
     fn is_window_full(&self) -> bool {
         let writes = self.paths[Path::Write.index()].in_flight.iter().flatten();
         let bytes: usize = writes.map(|it| it.commands().len()).sum();
@@ -121,6 +132,7 @@ impl Gateway {
         let (lanes, now) = (&mut self.paths[path.index()], io.host.now());
         sometimes!(io.host, sources.len() > 1, "gateway.batched");
         self.requests += 1;
+        self.has_sent = true;
         let message = match path {
             Path::Read(mode) | Path::Range(mode) => {
                 let read = ReadId { boot: self.me.boot, number: self.requests };
@@ -198,13 +210,6 @@ impl Gateway {
         self.tick_stop(io, protocol, now);
         self.throttle.tick();
         self.window.tick();
-        let requests = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
-        protocol.watch_requests(requests.map(|it| (it.write(), it.first_sent_at)), now);
-        if reprise_host::simulating!() {
-            let in_flight = self.paths.iter().flat_map(|lanes| &lanes.in_flight).flatten();
-            let waited = in_flight.map(|it| now.since(it.first_sent_at)).max();
-            protocol.mark_blind_spots(io, now, waited.unwrap_or_default());
-        }
         for path in Path::ALL {
             self.paths[path.index()].turns.tick(now);
             let is_busy = self.paths[path.index()].in_flight.iter().any(Option::is_some);

@@ -61,6 +61,7 @@ pub(crate) struct Gateway {
     lineage: LineageId,
     /// Numbers requests, so that they rise on every lane.
     requests: u64,
+    has_sent: bool,
     output: Vec<u8>,
     ticked_at: Option<Instant>,
     /// Whether all clients have been pushed back since then. Only a tick finds one held up for long.
@@ -88,6 +89,7 @@ impl Gateway {
             session: None,
             lineage: LineageId::default(),
             requests: 0,
+            has_sent: false,
             output: Vec::new(),
             ticked_at: None,
             has_pushed_all_back: false,

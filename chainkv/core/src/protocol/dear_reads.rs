@@ -32,12 +32,6 @@ pub(super) struct Queues {
     long: VecDeque<Authorised>,
 }
 
-impl Queues {
-    pub(super) fn is_empty(&self) -> bool {
-        self.scans.is_empty() && self.counts.is_empty() && self.long.is_empty()
-    }
-}
-
 struct Authorised {
     read: Read,
     leased: bool,

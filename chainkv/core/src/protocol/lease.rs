@@ -6,6 +6,9 @@
 //! [`LEASE_WAIT`] after the last answer of a member that it has sealed, or failing that after fixing
 //! its quorum. Safety therefore depends only on the rates of monotonic clocks.
 //! Wall clocks are a cross-check.
+//!
+//! Each request says whether its tail reads by the lease alone, which is fixed for the life of a process.
+//! Members count no other answer towards that wait.
 
 use crate::Refusal;
 use crate::chain::NodeSet;

@@ -15,6 +15,7 @@ mod lease;
 mod lineages;
 mod mend;
 mod pace;
+mod probes;
 mod reads;
 mod reconfiguration;
 mod replication;
@@ -35,7 +36,7 @@ use crate::message::is_node;
 use crate::quorum::has_three_voters;
 use crate::storage::{Incoming, SeatFile, Store};
 use crate::{
-    Entry, Epoch, Member, Message, Position, Processes, RequestId, Route, Settings, Status,
+    Entry, Epoch, Member, Message, Position, Processes, Route, Settings, Status,
 };
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use dear_reads::DearReads;
@@ -48,7 +49,7 @@ use reconfiguration::Reconfiguration;
 use replication::Membership;
 use reprise_host::{DiskError, Instant, NodeId, Span, buggify, sometimes};
 use room::{LogRoom, Room};
-use timeouts::SHORT_SILENCE;
+use timeouts::{HEARTBEAT_AGE, SHORT_SILENCE};
 
 pub(crate) struct Protocol {
     pub(crate) me: Member,
@@ -65,7 +66,8 @@ pub(crate) struct Protocol {
     keep: Option<Keep>,
     /// This node's part in the epoch that it has promised, if it has confirmed one.
     membership: Option<Membership>,
-    /// When this process last answered a renewal, or else when it booted. It outlives each epoch.
+    /// When this process last renewed the lease of a tail that reads by that alone, or else when it booted.
+    /// It outlives each epoch.
     renewed_at: Instant,
     reads: Reads,
     dear_reads: DearReads,
@@ -78,6 +80,8 @@ pub(crate) struct Protocol {
     sender: Sender,
     health: Health,
     ticks: u64,
+    /// When a tick last sent a heartbeat.
+    beat_at: Instant,
     mending: Mending,
 }
 
@@ -123,6 +127,7 @@ impl Protocol {
             sender: Sender::default(),
             health: Health::new(me.node, settings),
             ticks: 0,
+            beat_at: io.host.now(),
             mending: Mending::default(),
         }
     }
@@ -134,8 +139,13 @@ impl Protocol {
         message: Message,
     ) -> Result<(), StorageError> {
         match message {
-            Message::Heartbeat { status, seat, processes } => {
+            Message::Heartbeat { status, seat, processes, sent } => {
                 self.on_heartbeat(io, from, status)?;
+                // The counts of one that was overtaken would pass for late arrivals.
+                if self.health.peers.latest(from).is_some_and(|(latest, _)| *latest == status) {
+                    self.health.losses.count(from, status.boot, sent[io.me.index()], io.host.now());
+                    self.try_link(io, from);
+                }
                 if status.lineage.id == self.lineage().id {
                     processes.iter().for_each(|processes| self.processes.merge(processes));
                     self.hear_seat(from, status.boot, seat);
@@ -150,7 +160,9 @@ impl Protocol {
             Message::Read { read, mode, commands } => {
                 self.on_read(io, Read::new(from, read, commands), mode)?;
             }
-            Message::Renew { epoch, round } => self.on_renew(io, from, epoch, round),
+            Message::Renew { epoch, round, reads_alone } => {
+                self.on_renew(io, from, epoch, round, reads_alone)
+            }
             Message::Renewed { epoch, round, wall } => {
                 self.on_renewed(io, from, epoch, round, wall)?
             }
@@ -167,7 +179,6 @@ impl Protocol {
                 self.sender.on_fetch(io, &mut self.store, from, (last, matched), extra_bytes)
             }
             Message::Fetched { after, entries, last_position, committed, history } => {
-                self.health.gaps.answered(from);
                 let fetched = Fetched { after, entries, last_position, committed, history };
                 self.learn_of_start(io, last_position.epoch);
                 let need = self.need();
@@ -202,6 +213,10 @@ impl Protocol {
                 let now = io.host.now();
                 self.probe_links(io, Some((from, number)), now);
             }
+            Message::Ping { heat, missed, .. } => self.on_ping(io, from, heat, missed),
+            Message::Pong { heat, missed, .. } => {
+                self.health.lookout.report(from, missed, Some(heat))
+            }
             Message::Registered { .. }
             | Message::Written { .. }
             | Message::ReadDone { .. }
@@ -216,19 +231,20 @@ impl Protocol {
         io.send(borrower, answer);
     }
 
-    pub(crate) fn tick(&mut self, io: &mut Io<'_>) {
+    /// The gateway's oldest request has `waited` so long.
+    pub(crate) fn tick(&mut self, io: &mut Io<'_>, waited: Span) {
         let now = io.host.now();
         self.ticks += 1;
         let complaints = |it: &Protocol| {
             let is_limited = it.health.capacity.rates().limit > 0;
             let is_busy = !it.health.peers.busy_links.is_empty();
-            (it.health.slow(), it.health.lacks_from(now, false), is_limited, is_busy)
+            (it.health.slow(), it.health.calls_race, is_limited, is_busy)
         };
         let before = complaints(self);
         io.outbox.links.tick(io.host);
-        self.health.set_busy_links(io.outbox.links.busy());
-        self.tick_health(io, now);
-        self.probe_links(io, None, now);
+        self.health.peers.busy_links = io.outbox.links.busy();
+        self.tick_health(io, waited, now);
+        self.tick_probes(io, now);
         self.tick_pace(io, now);
         self.tick_replication(io);
         self.tick_reads(io);
@@ -248,10 +264,15 @@ impl Protocol {
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
-        let is_due = self.ticks.is_multiple_of(2)
-            || Span::millis(self.settings.silence_ms) < SHORT_SILENCE
+        let is_due = now.since(self.beat_at) >= HEARTBEAT_AGE;
+        if is_due {
+            self.beat_at = now;
+        }
+        let is_urgent = Span::millis(self.settings.silence_ms) < SHORT_SILENCE
+            || self.health.is_chain_late
+            || self.health.tries_links
             || complaints(self) != before;
-        if is_due && !buggify!(io.host, "heartbeat.skip") {
+        if (is_due || is_urgent) && !buggify!(io.host, "heartbeat.skip") {
             self.heartbeat(io);
         }
         if self.ticks.is_multiple_of(64) && buggify!(io.host, "checkpoint.early") {
@@ -259,39 +280,34 @@ impl Protocol {
         }
     }
 
-    fn tick_health(&mut self, io: &mut Io<'_>, now: Instant) {
-        let has_late_read = self.has_late_read(now);
+    fn tick_health(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
+        let late = (Span::millis(self.settings.slow_ms) * 4).min(TICK);
+        let has_late_read = self.has_read_older_than(late, now);
         let (store, was_slow) = (&mut self.store, self.health.slow());
+        let has_late_lookup = store.tick_lookups();
+        let has_late_step = store.step_began().is_some_and(|began| now.since(began) >= TICK);
         let committed = store.committed();
         let has_started = self.membership.as_ref().is_some_and(|it| it.has_started_by(committed));
         let sample = Sample {
             committed,
-            applied: store.applied().index,
             last: store.log.last().index,
-            synced_upstream: self.membership.as_ref().map_or(0, |it| it.synced_upstream),
             is_serving: has_started,
             is_idle: (has_started && committed == store.log.last().index)
                 || self.reconfiguration.is_proposing(),
             last_chain: store.last_chain().into_iter().flat_map(|it| it.nodes()).collect(),
             is_voter: self.voted_in.is_some(),
             is_congested: store.is_congested(),
-            checkpoint_step: store.checkpoint_step(),
-            step_age: now.since(store.step_began()),
-            lookup_round: store.lookup_round(),
-            lookups: store.lookups_under_way() as u64,
-            has_late_read,
+            has_late_work: waited >= late || has_late_read || has_late_lookup || has_late_step,
+            lookups: store.lookups_under_way() as u32,
             link_usage: io.outbox.links.usage(),
             client_traffic: io.outbox.clients.tick(),
             draining_links: io.outbox.links.draining(),
             is_proposing: self.reconfiguration.is_proposing(),
-            repeats_entries: self.membership.as_ref().is_some_and(|it| it.repeats_entries),
-            holds_requests: has_late_read
-                || self.membership.as_ref().is_some_and(Membership::holds_requests),
             open_round: self.membership.as_ref().and_then(|it| it.lease.open_round()),
         };
         self.health.tick(now, sample);
         // A long lookup may be a stuck disk or just much work. A sync tells which.
-        if store.tick_lookups() || self.health.wants_sync(now) {
+        if has_late_lookup || self.health.wants_sync(now) {
             sometimes!(io.host, store.log.is_settled(), "health.probes_idle_disk");
             store.log.touch();
         }
@@ -309,43 +325,8 @@ impl Protocol {
             (Some(cause), None) => info!(io.host, "this node's {cause} has recovered"),
             _ => {}
         }
-        self.time_a_read(io, now);
-    }
-
-    /// Takes the gateway's unanswered requests: each write's ID, and when each was first sent.
-    pub(crate) fn watch_requests(
-        &mut self,
-        requests: impl Iterator<Item = (Option<RequestId>, Instant)>,
-        now: Instant,
-    ) {
-        let route = self.route.filter(|_| self.knows_serving_chain(now));
-        let owed = requests.filter_map(|(write, sent_at)| {
-            let awaits_head = write.is_some_and(|it| !self.store.has_applied(it));
-            route.map(|route| (if awaits_head { route.head } else { route.tail }, sent_at))
-        });
-        self.health.watch_requests(route, owed, now);
-    }
-
-    /// Hits the probes that mark the causes of declared bugs. The oldest request has `waited` so long.
-    pub(crate) fn mark_blind_spots(&mut self, io: &mut Io<'_>, now: Instant, waited: Span) {
-        let serving = self.route.map(|it| it.epoch).filter(|_| self.knows_serving_chain(now));
-        self.health.mark_replies(io.host, now, waited, serving);
-        self.health.mark_verdict(io.host, now);
-    }
-
-    /// Goes on with a probe whose last step has this answer, or begins the next one.
-    fn probe_links(&mut self, io: &mut Io<'_>, answer: Option<(NodeId, u64)>, now: Instant) {
-        let Health { capacity, peers, .. } = &mut self.health;
-        let next = answer.and_then(|answer| capacity.answered(answer, peers, now));
-        if let Some(step) = next.or_else(|| capacity.begin_probe(self.me.node, peers, now)) {
-            io.send_probe(step.to, step.number, step.bytes);
-        }
-    }
-
-    fn time_a_read(&mut self, io: &mut Io<'_>, now: Instant) {
-        if self.health.reads.start(now) {
-            sometimes!(io.host, "health.times_a_read");
-            self.store.probe_disk(io.host, self.health.reads.is_first_of_tick());
+        if reprise_host::simulating!() {
+            self.health.mark_verdict(io.host, now);
         }
     }
 
@@ -374,12 +355,8 @@ impl Protocol {
                 store.room_measured(io.host, bytes, self.sender.pinned())
             }
             JobOutput::MarkedRestored(marked) => marked.map(|()| store.marked_restored())?,
-            JobOutput::DiskProbed => {
-                let now = io.host.now();
-                self.health.reads.stop(now);
-                sometimes!(io.host, self.health.excuses_read(now), "health.excuses_a_slow_read");
-                self.time_a_read(io, now);
-            }
+            JobOutput::DiskProbed => self.health.reads.stop(io.host.now()),
+            JobOutput::JobProbed => self.health.jobs.stop(io.host.now()),
             JobOutput::Checkpointed(result, engine) => {
                 let view = store.engine_returned(io.host, result, engine);
                 if let Some(view) = self.unless_damaged(io, view)?.flatten() {
@@ -518,10 +495,6 @@ impl Protocol {
 
     fn status(&self, now: Instant) -> Status {
         let (log, health) = (&self.store.log, &self.health);
-        let started = |index| self.membership.as_ref().filter(|it| it.has_started_by(index));
-        let (durable, committed) = (log.durable_index(), self.store.committed());
-        let is_supplied =
-            self.membership.is_some() || self.catch_up.is_caught_up(&self.store, health, now);
         Status {
             boot: self.me.boot,
             lineage: *log.lineage(),
@@ -536,20 +509,17 @@ impl Protocol {
             route: self.route,
             hears: health.peers.heard(now).map(|(node, _)| node).collect(),
             hears_on_time: health.peers.on_time(now).map(|(node, _)| node).collect(),
-            missed_from: health.missed_from(now),
             healthy: health.is_healthy(now),
             proposing: self.reconfiguration.is_public(),
             caught_up: self.membership.is_none()
-                && is_supplied
+                && self.catch_up.is_caught_up(&self.store, health, now)
                 && !health.is_suspect(now)
                 && !self.seat.lacks_room(),
             congested: self.store.is_congested(),
             damaged: self.store.damage.exists(),
             slow: health.slow(),
-            synced: started(durable).map_or(0, |it| it.synced_upstream.min(durable)),
-            committed: started(committed).map_or(0, |_| committed),
-            lacks_from: health.lacks_from(now, is_supplied),
-            doubts_reads: health.doubts_reads,
+            is_late: health.is_late(now),
+            calls_race: health.calls_race,
             delays: health.delays(now),
             busy_links: health.peers.busy_links,
             rates: health.capacity.rates(),
@@ -569,18 +539,13 @@ impl Protocol {
         let lacks_voters = !has_three_voters(nodes, &self.processes);
         let seat = lacks_voters.then(|| self.seat.get().clone());
         let processes = lacks_voters.then(|| self.processes.clone().into());
-        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat, processes });
+        let sent = io.outbox.links.counts(io.host);
+        io.send_to_peers(all_nodes(), &Message::Heartbeat { status, seat, processes, sent });
     }
 
     fn on_status(&mut self, io: &mut Io<'_>, from: NodeId, status: Status) {
         let now = io.host.now();
         self.health.hear(from, status, now);
-        if status.accuses(from, self.me.node) && self.health.slow().is_none() {
-            self.health.answer_accusation(now);
-            if self.health.slow().is_some() {
-                self.heartbeat(io);
-            }
-        }
         if self.sender.is_of_copier(from, &status) {
             self.sender.on_status(from, &status);
             self.store.end_loan(io.host, from, |lent| lent <= status.last_position);

@@ -109,11 +109,6 @@ pub(super) struct WaitingReads {
 }
 
 impl WaitingReads {
-    /// Whether some wait for anything but a round.
-    pub(super) fn has_queue(&self) -> bool {
-        !self.cold.is_empty() || !self.dear.is_empty()
-    }
-
     fn add(&mut self, read: Read) {
         let is_retry = self.this_round.iter().chain(&self.next_round).any(|it| it.id == read.id);
         if !is_retry && self.this_round.len() + self.next_round.len() < WAITING_MAX {
@@ -328,8 +323,7 @@ impl Protocol {
     }
 
     /// Whether a client's read may be waiting long for the disk.
-    pub(super) fn has_late_read(&self, now: Instant) -> bool {
-        let long = self.health.slow_read().min(TICK);
+    pub(super) fn has_read_older_than(&self, long: Span, now: Instant) -> bool {
         self.dear_reads.has_job() || self.reads.lookups.iter().any(|it| now.since(it.began) >= long)
     }
 
@@ -363,14 +357,26 @@ impl Protocol {
             let others = tail.chain.nodes().filter(|&node| node != io.me).collect();
             (tail.lease.begin_round(ClockReading::now(io.host), others), others)
         });
-        io.send_to_peers(members.iter(), &Message::Renew { epoch: tail.chain.epoch, round });
+        let epoch = tail.chain.epoch;
+        let reads_alone = self.is_never_frozen();
+        io.send_to_peers(members.iter(), &Message::Renew { epoch, round, reads_alone });
     }
 
-    pub(super) fn on_renew(&mut self, io: &mut Io<'_>, from: NodeId, epoch: Epoch, round: u64) {
+    pub(super) fn on_renew(
+        &mut self,
+        io: &mut Io<'_>,
+        from: NodeId,
+        epoch: Epoch,
+        round: u64,
+        reads_alone: bool,
+    ) {
         if within(&mut self.membership, epoch).is_none() {
             sometimes!(io.host, "member.renewal_from_another_epoch");
         } else if !buggify!(io.host, "member.ignore_probe") {
-            self.renewed_at = io.host.now();
+            // Any other tail answers a read only after a round of its own, so nobody need wait for its lease.
+            if reads_alone {
+                self.renewed_at = io.host.now();
+            }
             let wall = io.host.wall_time();
             io.send(from, Message::Renewed { epoch, round, wall });
         }

@@ -35,15 +35,13 @@ pub(super) struct Membership {
     /// The last index sent downstream.
     sent: u64,
     /// The last index that every member before this one has synced.
-    pub(super) synced_upstream: u64,
+    synced_upstream: u64,
     /// The last index that the next member was told is synced on this one and all before it.
     synced_reported: u64,
     /// The committed and the sent index at the last tick.
     at_last_tick: (u64, u64),
     /// For how many ticks an acknowledgement has been overdue, with nothing resent.
     overdue_ticks: u64,
-    /// Whether long entries have been sent again since the last commit.
-    pub(super) repeats_entries: bool,
     submissions: Submissions,
     pace: Pace,
     early: EarlyEntries,
@@ -64,18 +62,12 @@ impl Membership {
             synced_reported: inherited,
             at_last_tick: (0, 0),
             overdue_ticks: 0,
-            repeats_entries: false,
             submissions: Submissions::default(),
             pace: Pace::default(),
             early: EarlyEntries::default(),
             lease: Lease::default(),
             reads: WaitingReads::default(),
         }
-    }
-
-    /// Whether requests wait here for their turn.
-    pub(super) fn holds_requests(&self) -> bool {
-        !self.submissions.is_empty() || self.reads.has_queue()
     }
 
     /// Whether the epoch's START is at or before `index`.
@@ -258,7 +250,6 @@ impl Protocol {
         let Some(member) = self.membership.as_mut().filter(|_| index > before) else { return };
         self.store.commit(index);
         member.pace.committed(index);
-        member.repeats_entries = false;
         member.sent = member.sent.max(index);
         if !member.has_started_by(before) {
             sometimes!(io.host, "start.committed");
@@ -357,7 +348,6 @@ impl Protocol {
         member.overdue_ticks = 0;
         let held = self.health.peers.latest(next).map(|(status, _)| status.last_position);
         let held = held.filter(|it| it.epoch == member.chain.epoch).map_or(0, |it| it.index);
-        member.repeats_entries = held.max(acknowledged) < member.sent;
         member.sent = member.sent.min(held.max(acknowledged));
         if member.sent > acknowledged {
             // The acknowledgement may be what was lost, and any repeat brings another.

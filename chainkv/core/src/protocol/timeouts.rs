@@ -6,8 +6,11 @@
 pub(crate) use crate::constants::{REPEAT_WAIT_MAX, TICK};
 use reprise_host::Span;
 
-/// Heartbeats go at every other tick. With a `silence_ms` below this they go at every tick, so that
-/// one late heartbeat does not make a node seem dead.
+/// A heartbeat goes at the first tick that finds the last one this old, which is every other tick.
+pub(super) const HEARTBEAT_AGE: Span = Span::millis(375);
+
+/// With a `silence_ms` below this one goes at every tick, so that one late heartbeat does not make a node
+/// seem dead.
 pub(super) const SHORT_SILENCE: Span = Span::secs(1);
 
 /// A node counts as slow once it has been so for `stall_ms`, and at least this long. That outlasts
@@ -17,10 +20,6 @@ pub(super) const SLOW_FOR_MIN: Span = Span::secs(2);
 /// A disk that has made a quick sync this recently may just have had a few long ones by chance. This
 /// is short enough not to delay the verdict on one whose syncs have all become slow.
 pub(super) const QUICK_SYNC_MEMORY: Span = Span::millis(1_500);
-
-/// A checkpoint step may hold up writes for sixteen times the usual, up to this. That leaves time to
-/// drop the node before they have stopped for four seconds.
-pub(super) const STEP_ALLOWANCE: Span = Span::secs(3);
 
 /// How long a node that was slow must be fast again before it may join a chain.
 pub(super) const PROBATION: Span = Span::secs(2);
@@ -32,10 +31,6 @@ pub(super) const RELAPSE: Span = Span::secs(60);
 
 /// The same for a node that keeps crashing. It has no vote until it has rejoined, so this is shorter.
 pub(super) const CRASH_PROBATION_MAX: Span = Span::secs(8);
-
-/// How long a node reports its longest checkpoint step. Members checkpoint at the same entries, so
-/// this need only outlast the slowest member's checkpoint.
-pub(super) const CHECKPOINT_MEMORY: Span = Span::secs(30);
 
 /// A heartbeat counts as missed once a tick finds the last one this old. That lies between one
 /// interval and two, and leaves a tick to spare before the second.
@@ -53,26 +48,18 @@ pub(super) const PROBE_PERIOD: Span = Span::secs(16);
 /// How often a narrow link is, once another has proved wide.
 pub(super) const PROBE_RETRY: Span = Span::secs(2);
 
-/// How long a node reports the heartbeats that it has missed.
-pub(super) const LOSS_MEMORY: Span = Span::secs(7);
+/// How long a node reports the messages that it has missed.
+pub(super) const LOSS_MEMORY: Span = Span::secs(4);
 
-/// How long it names the peer whose heartbeat it has missed. A node that loses many messages is named
-/// again within this time, and one that was cut off for a moment is not kept out for long.
-pub(super) const MISS_NAMED_FOR: Span = Span::secs(3);
-
-/// What a neighbour has passed on counts as lost once a heartbeat this much later than the first to
-/// tell of it has come, besides a round trip. That is the next heartbeat, after a resend.
-pub(super) const GAP_MIN: Span = Span::millis(400);
+/// How long a chain counts as late after its work has stood still.
+pub(super) const LATENESS_MEMORY: Span = Span::secs(2);
 
 /// By then both ends of a link know that entries are lost on it. A chain that has never committed
 /// gets this long whatever `stall_ms` is, or each new chain could have the same link.
-pub(super) const GAP_KNOWN: Span = Span::secs(2);
+pub(super) const START_STALL_MIN: Span = Span::secs(2);
 
 /// No excuse for a lack of service outlasts this, or `stall_ms` or `silence_ms` if longer.
 pub(super) const OUTAGE_MIN: Span = Span::millis(2_500);
-
-/// A gateway complains of an unanswered request for this long, so that its client can try another.
-pub(super) const COMPLAINT_STANDS: Span = Span::secs(3);
 
 /// The longest random wait before proposing, which makes rival proposals rare.
 pub(super) const BACKOFF: Span = Span::millis(200);

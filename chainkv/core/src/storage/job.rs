@@ -27,8 +27,10 @@ pub(crate) enum JobOutput {
     SeatWritten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
-    /// A read that was made only to be timed has ended.
+    /// Reads that were made only to be timed have ended.
     DiskProbed,
+    /// So has such a job.
+    JobProbed,
     Scrubbed(Result<Scrubbed, ReadError>),
     /// Those of the reads that had failed which no longer do.
     Reread(Vec<FailedRead>),
@@ -84,7 +86,6 @@ impl JobOutput {
                 | Self::ChunkRead(..)
                 | Self::LoanMade(..)
                 | Self::OlderLogRead(_)
-                | Self::DiskProbed
                 | Self::Scrubbed(_)
         )
     }

@@ -91,11 +91,6 @@ impl Wanted {
 }
 
 impl Store {
-    /// Whether this is the last request of its lane to have been applied here.
-    pub(crate) fn has_applied(&self, request: crate::RequestId) -> bool {
-        self.summary.used_lane(request).is_some_and(|lane| lane.sequence == request.sequence)
-    }
-
     /// Whether these encoded commands need a key that is not in memory.
     pub(crate) fn lacks(&self, commands: &[u8]) -> bool {
         let is_lacking = |key: &[u8], bytes| self.table.in_memory(key, bytes).is_none();
@@ -277,11 +272,6 @@ impl Store {
     /// Whether damage holds up the next entry. To skip it, or to fail it, would make replicas differ.
     pub(crate) fn cannot_apply(&self) -> bool {
         self.lookups.failed_at == Some(self.applied().index)
-    }
-
-    /// Tells one round of lookups for entries from the next, while one is under way.
-    pub(crate) fn lookup_round(&self) -> Option<u64> {
-        (self.lookups.for_writes > 0).then_some(self.applied().index)
     }
 
     /// How many lookups are waiting for the disk.

@@ -37,14 +37,10 @@ pub(super) struct UnsavedAge {
 }
 
 impl Store {
-    /// A number that changes with each step of checkpointing and merging, while one is under way.
-    pub(crate) fn checkpoint_step(&self) -> Option<u64> {
+    /// When the present step of checkpointing or merging began, if one is under way.
+    pub(crate) fn step_began(&self) -> Option<Instant> {
         let checkpoints = &self.table.checkpoints;
-        (!checkpoints.is_idle()).then_some(checkpoints.step.0)
-    }
-
-    pub(crate) fn step_began(&self) -> Instant {
-        self.table.checkpoints.step.1
+        (!checkpoints.is_idle()).then_some(checkpoints.step.1)
     }
 
     /// Starts a checkpoint, unless one is under way or there is nothing to save.

@@ -1,7 +1,8 @@
 //! Verifies that every read was entitled to its answer. The store says when it serves a read; the
 //! renewal rounds are taken from the wire, and the times and skews from the true clocks.
 //!
-//! - No chain starts while an earlier tail holds a lease, whether or not anyone reads by it.
+//! - No chain starts while an earlier tail holds a lease, whether or not anyone reads by it. A tail whose
+//!   requests say that it never reads alone holds none in this sense, and must keep its word.
 //! - A clock-free read needs a round that began after it arrived, and that every member answered.
 //! - A lease read needs such a round from less than a lease before it arrived, during which any two
 //!   members' clocks could be read within the bound of each other; and no later chain may have
@@ -69,6 +70,8 @@ struct Round {
     number: u64,
     /// Counts the process's rounds from 1.
     ordinal: u64,
+    /// Whether its requests said that the tail reads by the lease alone.
+    reads_alone: bool,
     began: EventTime,
     suspended_before: Span,
     /// A bit for each node that has answered.
@@ -88,7 +91,13 @@ impl Leases {
     }
 
     /// A node sent a renewal request.
-    pub fn renewal_sent(&mut self, world: &dyn Inspector, node: NodeId, epoch: Epoch, number: u64) {
+    pub fn renewal_sent(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        (epoch, number): (Epoch, u64),
+        reads_alone: bool,
+    ) {
         let tail = &mut self.tails[node.index()];
         if tail.rounds.front().is_some_and(|last| (last.epoch, last.number) >= (epoch, number)) {
             return;
@@ -99,6 +108,7 @@ impl Leases {
             epoch,
             number,
             ordinal: tail.rounds_begun,
+            reads_alone,
             began: EventTime::of(world),
             suspended_before: world.suspended_for(node),
             answered: 0,
@@ -148,7 +158,7 @@ impl Leases {
     pub fn granted(&mut self, node: NodeId, number: u64) -> Result<(), Violation> {
         let tail = &mut self.tails[node.index()];
         let round = tail.rounds.iter().find(|round| round.number == number);
-        tail.held = round.copied();
+        tail.held = round.copied().filter(|round| round.reads_alone);
         let (symptom, why) = match round {
             Some(Round { skewed: Some((a, b, skew)), .. }) => (
                 "lease granted despite skew",
@@ -272,6 +282,15 @@ impl Tail {
                 self.complete.as_ref(),
             ));
         };
+        if !round.reads_alone {
+            let summary = format!("{served}, though it had told the members that it never would");
+            return Err(violation(
+                node,
+                "lease read that no later chain waits for",
+                summary,
+                Some(round),
+            ));
+        }
         let age = arrived.saturating_sub(round.began.at);
         let standstill = world.suspended_for(node).saturating_sub(round.suspended_before);
         if age > LEASE_MAX + standstill.min(STANDSTILL_MAX) {

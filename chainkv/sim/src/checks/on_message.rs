@@ -93,8 +93,8 @@ impl Checks {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         match Message::decode(bytes) {
-            Some(Message::Renew { epoch, round }) => {
-                self.leases.renewal_sent(world, from, epoch, round)
+            Some(Message::Renew { epoch, round, reads_alone }) => {
+                self.leases.renewal_sent(world, from, (epoch, round), reads_alone)
             }
             Some(Message::Renewed { epoch, .. }) => {
                 self.membership.vouched(&self.chains, from, epoch)?;

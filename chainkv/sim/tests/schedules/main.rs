@@ -9,6 +9,7 @@ mod dead_ends;
 mod deletions;
 mod emptied_disks;
 mod eras;
+mod failover;
 mod full_disks;
 mod lab;
 mod lasting_faults;

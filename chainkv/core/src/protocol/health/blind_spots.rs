@@ -1,26 +1,21 @@
-//! Probes for the trouble that the rules are known to misjudge. Each marks the cause of a bug that
+//! Probes for the trouble that the race is known to misjudge. Each marks the cause of a bug that
 //! `chainkv/sim/src/known_bugs.rs` declares, so that the declaration excuses no other outage.
 //! Nothing here decides anything, or runs in production.
 
 use super::Health;
+use super::race::millis;
 use crate::protocol::timeouts::{QUEUEING, SLOW_FOR_MIN};
-use crate::{Delays, Epoch};
 use reprise_host::{Host, Instant, Span, sometimes};
 
-/// A delay below this holds up no load, however it compares with the others'.
+/// A sync below this holds up no load, however it compares with the others'.
 const NOTICEABLE: Span = Span::millis(10);
-/// A reply that takes this long is late.
-const LATE: Span = Span::millis(100);
 /// Trouble that comes back within this time has not ended.
 const BREAK_MAX: Span = Span::millis(1_500);
 
 #[derive(Default)]
 pub(super) struct BlindSpots {
-    /// Those that have come under one `chain`.
-    late_replies: Streak,
-    chain: Option<Epoch>,
     queueing: Streak,
-    own_delays: Streak,
+    own_syncs: Streak,
 }
 
 /// The first and the last of a series of ticks with some trouble.
@@ -40,30 +35,9 @@ impl Streak {
 }
 
 impl Health {
-    /// No rule minds how long a gateway has `waited`, if its requests are answered within seconds.
-    pub(in crate::protocol) fn mark_replies(
-        &mut self,
-        host: &mut dyn Host,
-        now: Instant,
-        waited: Span,
-        serving: Option<Epoch>,
-    ) {
-        let BlindSpots { late_replies, chain, .. } = &mut self.blind_spots;
-        if core::mem::replace(chain, serving) != serving {
-            *late_replies = Streak::default();
-        }
-        let has_lasted = late_replies.has_lasted(serving.is_some() && waited >= LATE, now);
-        sometimes!(host, has_lasted, "health.overlooks_late_replies");
-    }
-
-    /// Marks why this node's chain stands although it serves badly, or falls although no node stands out.
+    /// Marks why this node's chain stands although it serves badly.
     pub(in crate::protocol) fn mark_verdict(&mut self, host: &mut dyn Host, now: Instant) {
         if !self.is_healthy(now) {
-            sometimes!(
-                host,
-                self.watched.is_some() && self.usual(now, |it| it.round_trip_ms) >= NOTICEABLE,
-                "health.blames_one_though_all_are_late"
-            );
             return;
         }
         let (peers, capacity) = (&self.peers, &self.capacity);
@@ -77,12 +51,10 @@ impl Health {
         sometimes!(host, is_silent || stays_far, "health.blames_a_thin_network");
         sometimes!(host, capacity.rates().limit > 0, "health.keeps_a_full_link");
 
-        let stands_out = |kind: fn(Delays) -> u32, own: Span| {
-            own >= NOTICEABLE && own > self.usual(now, kind) * 2
-        };
-        let is_slower = stands_out(|it| it.sync_ms, self.syncs.latency(now))
-            || stands_out(|it| it.round_trip_ms, peers.round_trip(now));
-        let has_lasted = self.blind_spots.own_delays.has_lasted(is_slower, now);
+        let own = self.syncs.latency(now);
+        let is_slower =
+            own >= NOTICEABLE && own > millis(self.race(now).usual(|delays| delays.sync_ms)) * 2;
+        let has_lasted = self.blind_spots.own_syncs.has_lasted(is_slower, now);
         sometimes!(
             host,
             has_lasted && self.slowness_now(now).is_none(),

@@ -4,7 +4,7 @@
 //! A probe begins small, and grows only while it is answered quickly. So it costs little on a
 //! network that is narrow throughout, and only links that have proved far wider change the chain.
 
-use super::round_trips::best_chain;
+use super::race::best_chain;
 use super::{Peers, Sample};
 use crate::chain::{NodeSet, all_nodes};
 use crate::protocol::timeouts::{PROBE_PERIOD, PROBE_RETRY, RETRANSMISSION, TICK};
@@ -207,9 +207,10 @@ impl Capacity {
                     .is_some_and(|it| it.proven[to.index()] >= self.own.limit * times)
             })
         };
-        best_chain(last, |one, other| carries(one, other, TIMES_WIDER)).is_some_and(|best| {
-            !best.contains(me) && best.iter().any(|node| !carries(me, node, TIMES_RECOVERED))
-        })
+        best_chain(all_nodes().collect(), last, |(one, other)| carries(one, other, TIMES_WIDER))
+            .is_some_and(|best| {
+                !best.contains(me) && best.iter().any(|node| !carries(me, node, TIMES_RECOVERED))
+            })
     }
 
     /// How long load may make TCP pause, judging by the widest link. It is zero unless the network

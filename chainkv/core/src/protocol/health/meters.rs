@@ -1,7 +1,6 @@
-//! Times this node's own syncs, reads, lookups and checkpoints.
+//! Times this node's own syncs, reads, jobs and events.
 
-use super::Sample;
-use crate::protocol::timeouts::{CHECKPOINT_MEMORY, QUICK_SYNC_MEMORY, TICK};
+use crate::protocol::timeouts::QUICK_SYNC_MEMORY;
 use reprise_host::{Instant, Span};
 
 /// So many slow syncs in one spell are no chance, even with quick ones between.
@@ -72,136 +71,68 @@ impl SyncMeter {
     }
 }
 
-/// Most probes may find their page in the cache, so each tick has up to this many.
-const PROBES_PER_TICK: u32 = 8;
-
-/// Times single reads of the disk, one after another. Only the tail reads for clients, and a lookup
-/// may be long because it has many keys, so those times could not be compared.
+/// Times probes of one kind, one after another.
 #[derive(Default)]
-pub(in crate::protocol) struct ReadMeter {
-    began: Option<Instant>,
-    /// How many more may begin before the next tick.
-    allowed: u32,
-    /// Whether peers are timing reads too. A probe that outlasts that has nothing to be compared with.
-    is_wanted: bool,
-    /// The longest that ended within one tick: the last tick in which any did.
-    longest: Span,
-    has_ticked: bool,
+pub(in crate::protocol) struct Stopwatch {
+    /// When the present one began, and how many equal steps it has.
+    running: Option<(Instant, u32)>,
+    last_step: Span,
 }
 
-impl ReadMeter {
-    pub(super) fn tick(&mut self, is_wanted: bool) {
-        (self.allowed, self.has_ticked) = (if is_wanted { PROBES_PER_TICK } else { 0 }, true);
-        self.is_wanted = is_wanted;
-        if !is_wanted {
-            self.longest = Span::ZERO;
-        }
-    }
-
-    /// Whether a probe should begin now. It is then timed until [`Self::stop`].
-    pub(in crate::protocol) fn start(&mut self, now: Instant) -> bool {
-        let is_due = self.began.is_none() && self.allowed > 0;
-        if is_due {
-            (self.began, self.allowed) = (Some(now), self.allowed - 1);
-        }
-        is_due
-    }
-
-    /// Whether just one probe has begun since the last tick.
-    pub(in crate::protocol) fn is_first_of_tick(&self) -> bool {
-        self.allowed == PROBES_PER_TICK - 1
+impl Stopwatch {
+    /// Whether a probe may begin now. It is then timed until [`Self::stop`].
+    pub(in crate::protocol) fn start(&mut self, steps: u32, now: Instant) -> bool {
+        let is_idle = self.running.is_none();
+        self.running.get_or_insert((now, steps));
+        is_idle
     }
 
     pub(in crate::protocol) fn stop(&mut self, now: Instant) {
-        if core::mem::take(&mut self.has_ticked) {
-            self.longest = Span::ZERO;
-        }
-        (self.longest, self.began) = (self.latency(now), None);
+        self.last_step = self.present_step(now);
+        self.running = None;
     }
 
+    fn present_step(&self, now: Instant) -> Span {
+        self.running.map_or(Span::ZERO, |(began, steps)| now.since(began) / steps.into())
+    }
+
+    /// How long a step took in the last probe, or in the present one if that is more.
     pub(super) fn latency(&self, now: Instant) -> Span {
-        self.longest.max(now.since(self.began.filter(|_| self.is_wanted).unwrap_or(now)))
+        self.last_step.max(self.present_step(now))
+    }
+
+    pub(super) fn forget(&mut self) {
+        self.last_step = Span::ZERO;
     }
 }
 
-/// Times the rounds of lookups that come before entries are applied, to the nearest tick. Every
-/// member looks up the same keys, so the times can be compared. Syncs alone would miss a disk whose
-/// reads are throttled: it holds up the chain, and so has little to sync.
+/// Times the cheapest event of each tick. A busy node's events wait longer, but only a slow processor
+/// makes that one take longer.
 #[derive(Default)]
-pub(super) struct LookupMeter {
-    round: Option<u64>,
-    age: Span,
-    /// The age that the round before reached, if this one followed it at once.
-    previous: Span,
-    longest: Option<(Span, Instant)>,
+pub(in crate::protocol) struct EventMeter {
+    last_at: Option<Instant>,
+    shortest: Option<Span>,
+    /// The shortest between the last two ticks.
+    pub(super) latency: Span,
+    empty_events: u8,
 }
 
-impl LookupMeter {
-    pub(super) fn tick(&mut self, now: Instant, elapsed: Span, sample: &Sample) {
-        (self.previous, self.age) = match sample.lookup_round {
-            None => (Span::ZERO, Span::ZERO),
-            round if round == self.round => (self.previous, self.age + elapsed),
-            Some(_) => (self.age, Span::ZERO),
-        };
-        self.round = sample.lookup_round;
-        self.longest.take_if(|(_, at)| now.since(*at) >= CHECKPOINT_MEMORY);
-        if self.round.is_some() && self.age >= self.longest() {
-            self.longest = Some((self.age, now));
+impl EventMeter {
+    pub(super) fn tick(&mut self, is_wanted: bool) {
+        let latency = self.shortest.filter(|_| is_wanted).unwrap_or_default();
+        *self = EventMeter { latency, ..EventMeter::default() };
+    }
+
+    pub(in crate::protocol) fn note(&mut self, now: Instant) {
+        if let Some(last_at) = self.last_at.replace(now) {
+            let gap = now.since(last_at);
+            self.shortest = Some(self.shortest.map_or(gap, |shortest| shortest.min(gap)));
         }
     }
 
-    /// How long rounds are taking now.
-    pub(super) fn latency(&self) -> Span {
-        self.age.max(self.previous)
-    }
-
-    /// Remembered for a while, so that a node that has finished still shows what is usual.
-    pub(super) fn longest(&self) -> Span {
-        self.longest.map_or(Span::ZERO, |(took, _)| took)
-    }
-}
-
-/// Times the steps of checkpoints, as ticks see them. A step is one background job.
-#[derive(Default)]
-pub(super) struct CheckpointMeter {
-    step: Option<u64>,
-    age: Span,
-    holding_up_for: Span,
-    /// The longest recent step, and when it was last under way.
-    longest: Option<(Span, Instant)>,
-}
-
-impl CheckpointMeter {
-    pub(super) fn tick(&mut self, now: Instant, elapsed: Span, sample: &Sample) {
-        if core::mem::replace(&mut self.step, sample.checkpoint_step) != self.step {
-            (self.age, self.holding_up_for) = (Span::ZERO, Span::ZERO);
-        }
-        self.longest.take_if(|(_, at)| now.since(*at) >= CHECKPOINT_MEMORY);
-        if self.step.is_none() {
-            return;
-        }
-        // A short step that happens to meet a tick must not count as a whole tick long.
-        self.age += elapsed.min(sample.step_age);
-        if sample.is_congested {
-            self.holding_up_for += elapsed;
-        }
-        if self.age >= self.longest_step() {
-            self.longest = Some((self.age, now));
-        }
-    }
-
-    /// How long the present step has been under way.
-    pub(super) fn step_age(&self) -> Span {
-        self.age
-    }
-
-    /// For how much of that the node has taken no entries.
-    pub(super) fn holding_up_for(&self) -> Span {
-        self.holding_up_for
-    }
-
-    /// A step that no tick saw was shorter than a tick.
-    pub(super) fn longest_step(&self) -> Span {
-        self.longest.map_or(Span::ZERO, |(took, _)| took).max(TICK / 2)
+    /// Whether to ask for an empty event. An idle node needs two, or it would time only its waits.
+    pub(in crate::protocol) fn wants_another(&mut self) -> bool {
+        self.empty_events += 1;
+        self.empty_events <= 2
     }
 }

@@ -1,47 +1,44 @@
-//! Failure detection, with no IO: heartbeats, sync times and commits go in, and a [`Verdict`] on
+//! Failure detection, with no IO: heartbeats, probes' times and commits go in, and a [`Verdict`] on
 //! the chain comes out. A wrong verdict costs availability, but never safety.
 //!
-//! A new chain helps only if it can leave out the cause. So "slow" is always relative: a node
-//! compares its [`Delays`] with the third best of the five, which even the best chain of three
-//! would have. When all nodes are slow or overloaded, none stands out, and the chain stays as it
-//! is.
+//! A new chain helps only if it can leave out the cause. `race` decides whether a node is far slower than
+//! the best three, and `lookout` whether one has stopped altogether. This file says for how long that must
+//! hold, and when a chain has stalled for no known cause.
 
-mod blame;
 mod blind_spots;
 mod capacity;
 mod distrust;
-mod gaps;
+mod lookout;
 mod losses;
 mod meters;
-mod outage;
 mod peers;
-mod round_trips;
+mod race;
 #[cfg(test)]
 mod tests;
 
 pub(super) use capacity::TIMES_WIDER;
+pub(super) use lookout::{Missed, is_in_doubt};
 pub(super) use peers::{Peers, are_linked};
 
 use super::timeouts::{
-    GAP_KNOWN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, STEP_ALLOWANCE, TICK,
+    LATENESS_MEMORY, OUTAGE_MIN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, START_STALL_MIN,
+    TICK,
 };
-use crate::chain::{MAJORITY, NodeSet};
+use crate::chain::{MAJORITY, NodeSet, all_nodes};
+use crate::links::Traffic;
 use crate::{Chain, Delays, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
 use capacity::Capacity;
 use distrust::Distrust;
-use gaps::Gaps;
-use losses::LossMeter;
-use meters::{CheckpointMeter, LookupMeter, ReadMeter, SyncMeter};
-use outage::Outage;
+use lookout::Lookout;
+use losses::Losses;
+use meters::{EventMeter, Stopwatch, SyncMeter};
+use race::{Race, millis};
 use reprise_host::{Instant, NodeId, Span};
-use round_trips::RoundTrips;
 
-/// A delay is too long if it exceeds this many times the usual one, by more than a setting allows.
-const TIMES_USUAL: u64 = 4;
-/// A node may miss this many heartbeats, beyond four times the usual number. Two short faults are
-/// not yet a lossy link.
-const MISSED_MAX: u64 = 2;
+/// A probe makes this many reads for each lookup of a node whose reads are late.
+const READS_PER_LOOKUP: u32 = 4;
+const READS_MAX: u32 = 128;
 /// An answer may wait for the sync under way and then for its own, and a sync that begins a new log
 /// file is really two.
 const SYNCS_PER_ANSWER: u64 = 4;
@@ -76,10 +73,8 @@ pub(super) enum EvictionReason {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Sample {
     pub(super) committed: u64,
-    pub(super) applied: u64,
-    /// The last index in its log, and the last that it knows all members before it to have synced.
+    /// The last index in its log.
     pub(super) last: u64,
-    pub(super) synced_upstream: u64,
     /// Whether its chain has nothing to commit, or is still being started by this node.
     pub(super) is_idle: bool,
     /// Whether it is in a chain whose START has committed.
@@ -88,15 +83,10 @@ pub(super) struct Sample {
     pub(super) last_chain: NodeSet,
     pub(super) is_voter: bool,
     pub(super) is_congested: bool,
-    /// A number that changes with each step of a checkpoint, while one is under way.
-    pub(super) checkpoint_step: Option<u64>,
-    /// How long ago the latest of those steps began.
-    pub(super) step_age: Span,
-    /// Changes with each round of lookups that entries are waiting for.
-    pub(super) lookup_round: Option<u64>,
-    /// The lookups under way, and whether a client's has taken long.
-    pub(super) lookups: u64,
-    pub(super) has_late_read: bool,
+    /// Whether a client's request, a lookup or a step of a checkpoint has taken long.
+    pub(super) has_late_work: bool,
+    /// The lookups under way.
+    pub(super) lookups: u32,
     /// The peers whose links are full, and the bytes a second that each link carries.
     pub(super) link_usage: (NodeSet, [u32; NODES]),
     /// The bytes a second that it sends to its clients, and receives from them.
@@ -104,10 +94,6 @@ pub(super) struct Sample {
     /// The peers that are taking in a backlog.
     pub(super) draining_links: NodeSet,
     pub(super) is_proposing: bool,
-    /// Whether it has sent long entries again, and nothing has committed since.
-    pub(super) repeats_entries: bool,
-    /// Whether requests wait at this node for their turn, or for its disk.
-    pub(super) holds_requests: bool,
     /// The tail's open round of renewals, and those that have yet to answer.
     pub(super) open_round: Option<(u64, NodeSet)>,
 }
@@ -117,15 +103,23 @@ pub(super) struct Health {
     settings: Settings,
     pub(super) peers: Peers,
     pub(super) distrust: Distrust,
-    pub(super) gaps: Gaps,
     pub(super) capacity: Capacity,
+    pub(super) lookout: Lookout,
+    pub(super) losses: Losses,
     pub(super) syncs: SyncMeter,
-    pub(super) reads: ReadMeter,
-    /// Whether this node's reads of its disk are being judged.
-    pub(super) doubts_reads: bool,
-    checkpoints: CheckpointMeter,
-    lookups: LookupMeter,
-    losses: LossMeter,
+    pub(super) reads: Stopwatch,
+    pub(super) jobs: Stopwatch,
+    pub(super) events: EventMeter,
+    /// Whether this node asks for a race, and whether it or a peer does.
+    pub(super) calls_race: bool,
+    pub(super) is_racing: bool,
+    /// Whether some link loses messages, so that all should be tried alike.
+    pub(super) tries_links: bool,
+    /// How long a client's request may take before the members are pinged.
+    pub(super) patience: Span,
+    /// When this node last saw its chain's own work stand still, and whether any node has lately.
+    late_at: Option<Instant>,
+    pub(super) is_chain_late: bool,
     sample: Sample,
     ticked_at: Instant,
     /// How late the last two ticks were.
@@ -137,8 +131,9 @@ pub(super) struct Health {
     probation: Span,
     recovered_at: Option<Instant>,
     watched: Option<Watched>,
+    /// For how long it has known of no sound chain that it is in or could join, and of no proposer.
+    unled_for: Span,
     blind_spots: BlindSpots,
-    outage: Outage,
 }
 
 /// The chain that this node is in.
@@ -150,6 +145,8 @@ struct Watched {
     has_served: bool,
     /// How many other members held the oldest uncommitted entry at the last tick.
     holders: usize,
+    /// For how long the tail's round of renewals has been open, though all members are up.
+    unrenewed_for: Span,
 }
 
 impl Health {
@@ -159,14 +156,19 @@ impl Health {
             settings,
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             distrust: Distrust::default(),
-            gaps: Gaps::default(),
             capacity: Capacity::default(),
+            lookout: Lookout::default(),
+            losses: Losses::default(),
             syncs: SyncMeter::default(),
-            reads: ReadMeter::default(),
-            doubts_reads: false,
-            checkpoints: CheckpointMeter::default(),
-            lookups: LookupMeter::default(),
-            losses: LossMeter::default(),
+            reads: Stopwatch::default(),
+            jobs: Stopwatch::default(),
+            events: EventMeter::default(),
+            calls_race: false,
+            is_racing: false,
+            tries_links: false,
+            patience: Span::millis(settings.slow_ms),
+            late_at: None,
+            is_chain_late: false,
             sample: Sample::default(),
             ticked_at: Instant(Span::ZERO),
             lateness: [Span::ZERO; 2],
@@ -175,9 +177,15 @@ impl Health {
             probation: PROBATION,
             recovered_at: None,
             watched: None,
+            unled_for: Span::ZERO,
             blind_spots: BlindSpots::default(),
-            outage: Outage::default(),
         }
+    }
+
+    /// Some message has come from a peer.
+    pub(super) fn heard(&mut self, node: NodeId) {
+        self.peers.lost.remove(node);
+        self.lookout.heard(node);
     }
 
     pub(super) fn hear(&mut self, node: NodeId, status: Status, now: Instant) {
@@ -193,14 +201,20 @@ impl Health {
 
     pub(super) fn joined(&mut self, chain: Chain, now: Instant) {
         self.distrust.joined(&chain, now);
-        self.watched =
-            Some(Watched { chain, since: now, progress_at: now, has_served: false, holders: 0 });
+        self.watched = Some(Watched {
+            chain,
+            since: now,
+            progress_at: now,
+            has_served: false,
+            holders: 0,
+            unrenewed_for: Span::ZERO,
+        });
     }
 
     pub(super) fn left(&mut self, now: Instant) {
-        self.take_blame_on_leaving(now);
+        // Another node may have been the first to notice. This one's report then keeps it out.
+        self.take_blame(self.is_chain_late, now);
         self.watched = None;
-        self.outage.leave_chain();
     }
 
     /// How long this node has been in its chain.
@@ -213,26 +227,30 @@ impl Health {
     }
 
     pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
-        // Time that the process spent paused says nothing about its disk or its links.
-        let elapsed = now.since(self.ticked_at).min(TICK + TICK / 4);
+        // A long pause says nothing about this node's disk or its links.
+        let elapsed = now.since(self.ticked_at).min(TICK * 2);
         self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
         let allowance = self.capacity.allowance(self.me, &self.peers, now);
         self.peers.tick(allowance, sample.draining_links, now);
-        self.losses.tick(now, &self.peers, elapsed == now.since(self.ticked_at));
-        let has_committed = sample.committed > self.sample.committed;
-        let has_waited = self.sample.is_serving && sample.applied < self.sample.last;
-        (self.sample, self.ticked_at) = (sample, now);
-        self.checkpoints.tick(now, elapsed, &sample);
-        self.lookups.tick(now, elapsed, &sample);
+        self.losses.tick(&self.peers, elapsed <= TICK + TICK / 4, now);
+        let before = core::mem::replace(&mut self.sample, sample);
+        self.ticked_at = now;
         self.tick_capacity(now);
+        self.watch_chain(now, sample.committed > before.committed);
+        self.watch_lateness(&before, elapsed, now);
+        self.events.tick(self.is_racing);
         self.assess_self(now, elapsed);
-        self.syncs.tick(self.sync_max(now), self.score > Span::ZERO);
-        self.tick_reads(now);
-        self.gaps.forget_restarted(&self.peers);
-        self.watch_chain(now, has_committed);
-        self.tick_outage(now, elapsed, has_waited);
-        self.gaps.withholder = self.withholds_renewal(now);
-        self.take_blame(now);
+        self.plan_probes(now);
+        match self.verdict(now) {
+            Some(Verdict::Stalled) => self.take_blame(true, now),
+            Some(Verdict::Evict(..)) => self.take_blame(false, now),
+            _ => {}
+        }
+        let peers = || self.peers.heard(now).map(|(_, peer)| peer);
+        let is_led = self.is_healthy(now)
+            || sample.is_proposing
+            || peers().any(|peer| peer.proposing || (peer.healthy && self.watched.is_none()));
+        self.unled_for = if is_led { Span::ZERO } else { self.unled_for + elapsed };
     }
 
     fn tick_capacity(&mut self, now: Instant) {
@@ -241,18 +259,61 @@ impl Health {
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
     }
 
-    fn tick_reads(&mut self, now: Instant) {
-        self.doubts_reads = self.sample.has_late_read
-            || self.lookups.latency().max(self.checkpoints.holding_up_for()) > TICK
-            || (self.doubts_reads && self.score > Span::ZERO);
-        let is_asked = self.peers.heard(now).any(|(_, peer)| peer.doubts_reads);
-        self.reads.tick(self.doubts_reads || is_asked);
+    /// Decides what is to be timed until the next tick.
+    fn plan_probes(&mut self, now: Instant) {
+        self.calls_race = self.sample.has_late_work || self.score > Span::ZERO;
+        self.is_racing = self.calls_race || self.peers.heard(now).any(|(_, peer)| peer.calls_race);
+        if !self.is_racing {
+            self.reads.forget();
+            self.jobs.forget();
+        }
+        let race = self.race(now);
+        self.tries_links = race.has_losses();
+        self.syncs.tick(race.sync_max(), self.score > Span::ZERO);
+        let usual_write = millis(race.usual(|delays| delays.sync_ms))
+            + millis(race.usual(|delays| delays.round_trip_ms)) * 3;
+        self.patience = Span::millis(self.settings.slow_ms) + usual_write;
+    }
+
+    /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
+    /// behind its lookups, this node is timed at as much work.
+    pub(super) fn reads_to_time(&self, now: Instant) -> u32 {
+        let peers = self.peers.heard(now).map(|(_, peer)| peer.delays);
+        let late = peers.filter(|delays| u64::from(delays.read_us) > self.settings.slow_ms * 1_000);
+        let lookups = late.map(|delays| delays.lookups).max().unwrap_or(0);
+        lookups.saturating_mul(READS_PER_LOOKUP).clamp(1, READS_MAX)
+    }
+
+    /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
+    fn watch_lateness(&mut self, before: &Sample, elapsed: Span, now: Instant) {
+        let limit = self.outage_limit();
+        if let Some(watched) = &mut self.watched {
+            // A member that is silent, or deaf, may answer as soon as it is back.
+            let reachable: NodeSet = self.peers.reachable(now).map(|(node, _)| node).collect();
+            let is_unrenewed = self.sample.open_round.is_some_and(|(round, awaited)| {
+                before.open_round.is_some_and(|(earlier, _)| earlier == round)
+                    && awaited.iter().all(|node| reachable.contains(node))
+            });
+            watched.unrenewed_for =
+                if is_unrenewed { watched.unrenewed_for + elapsed } else { Span::ZERO };
+            let stands_still = !before.is_idle
+                && before.last > before.committed
+                && self.sample.committed == before.committed;
+            if stands_still || watched.unrenewed_for >= limit / 2 {
+                self.late_at = Some(now);
+            }
+        }
+        self.is_chain_late =
+            self.is_late(now) || self.peers.heard(now).any(|(_, peer)| peer.is_late);
+    }
+
+    pub(super) fn is_late(&self, now: Instant) -> bool {
+        self.late_at.is_some_and(|at| now.since(at) < LATENESS_MEMORY)
     }
 
     fn watch_chain(&mut self, now: Instant, has_committed: bool) {
         let Some(Watched { chain, .. }) = &self.watched else { return };
-        let (sample, round_trip) = (self.sample, self.usual(now, |it| it.round_trip_ms));
-        self.gaps.watch((self.me, chain), &sample, &self.peers, round_trip);
+        let sample = self.sample;
         let is_forming =
             self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
         let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
@@ -281,31 +342,17 @@ impl Health {
             return;
         }
         let stall = Span::millis(self.settings.stall_ms);
-        // This is judged on a single step, and those vary widely, so it gets more than other delays.
-        let usual = self.usual(now, |it| it.checkpoint_ms) * TIMES_USUAL;
-        let step_max = stall.max(usual).max(STEP_ALLOWANCE.min(usual * TIMES_USUAL));
-        let (cause, score) = match self.slow {
-            None if self.checkpoints.holding_up_for() >= step_max => {
-                (Some(Slowness::Checkpoint), stall.max(SLOW_FOR_MIN))
-            }
-            Some(_) if self.checkpoints.step_age() >= step_max => {
-                (Some(Slowness::Checkpoint), self.probation)
-            }
-            // Its round trips scatter, so once they have raised a suspicion its ticks decide.
-            _ if self.score > Span::ZERO && self.is_short_of_cpu(now) => {
-                (Some(Slowness::Link), self.score + TICK + millis(self.delays(now).tick_ms))
-            }
-            _ => match self.slowness_now(now) {
-                None => (None, self.score.saturating_sub(elapsed)),
-                // On probation, being slow a third of the time is enough to stay out.
-                cause if self.slow.is_some() => (cause, self.score + elapsed * 2),
-                cause => (cause, self.score + elapsed),
-            },
+        let cause = self.slowness_now(now);
+        let score = match cause {
+            None => self.score.saturating_sub(elapsed),
+            // On probation, being slow a third of the time is enough to stay out.
+            Some(_) if self.slow.is_some() => self.score + elapsed * 2,
+            Some(_) => self.score + elapsed,
         };
         self.score = score;
         let is_unsure = cause == Some(Slowness::Disk)
             && self.syncs.may_be_unlucky(now)
-            && !self.is_slow_to_read(now, 1);
+            && self.reads.latency(now) < Span::millis(self.settings.slow_ms);
         let slow_for = stall.max(if is_unsure { SLOW_FOR_MIN * 2 } else { SLOW_FOR_MIN });
         if self.slow.is_some() {
             self.score = score.min(self.probation);
@@ -320,8 +367,7 @@ impl Health {
         if self.slow.is_none() {
             // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
             let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
-                && !self.is_lossy(now, 1)
-                && !self.losses.stands_out(self.me, now, &self.peers);
+                && !self.race(now).has_most_bad_links(self.peers.seem_up(now));
             self.probation = match (is_relapse, &self.watched) {
                 (false, _) => PROBATION,
                 (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
@@ -334,102 +380,86 @@ impl Health {
     /// What is slow about this node at this moment. A node that has been found slow must get down
     /// to half of the limit, so that one right at the limit does not go in and out.
     fn slowness_now(&self, now: Instant) -> Option<Slowness> {
-        let (own, divisor) = (self.delays(now), if self.slow.is_some() { 2 } else { 1 });
-        let floor = Span::millis(2 * self.settings.slow_ms);
-        let round_trip_max = floor + self.usual(now, |it| it.round_trip_ms) * TIMES_USUAL;
-        if self.is_slow_to_read(now, divisor) || millis(own.sync_ms) > self.sync_max(now) / divisor
-        {
-            Some(Slowness::Disk)
-        } else {
-            let is_far = millis(own.round_trip_ms) > round_trip_max / divisor
-                || self.has_slow_link(now, divisor);
-            let is_unproven = self.slow.is_some() && self.is_accused(now);
-            (is_far || is_unproven || self.is_lossy(now, divisor)).then_some(Slowness::Link)
+        let divisor = if self.slow.is_some() { 2 } else { 1 };
+        let is_narrow =
+            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now);
+        self.race(now).lost_at(divisor).or_else(|| is_narrow().then_some(Slowness::Link))
+    }
+
+    /// A chain that is in trouble cannot wait for the race to end. A proposer becomes the head, so a node
+    /// whose links may be the cause declares itself slow at once, and leaves proposing to the others.
+    ///
+    /// If the chain `has_stopped` at a single link, nothing shows yet which end is at fault, so both leave.
+    fn take_blame(&mut self, has_stopped: bool, now: Instant) {
+        let race = self.race(now);
+        let may_be_either = |peer: NodeId| {
+            race.lossy_peers(peer).iter().count() == 1
+                && self.can_do_without_all([self.me, peer].into_iter().collect(), now)
+        };
+        let is_at_lossy_link = has_stopped
+            && (race.is_left_out_by_losses()
+                || race.lossy_peers(self.me).iter().any(may_be_either));
+        if is_at_lossy_link || self.should_step_aside(now) {
+            self.become_slow(now, Some(Slowness::Link));
         }
     }
 
-    fn is_slow_to_read(&self, now: Instant, divisor: u64) -> bool {
-        let floor = Span::millis(2 * self.settings.slow_ms) + TICK;
-        let lookup_max = floor + self.usual(now, |it| it.lookup_ms) * TIMES_USUAL;
-        self.lookups.latency() > lookup_max / divisor
-            || self.reads.latency(now) > self.read_max(now) / divisor
+    /// Whether this node's links are the ones that lose messages. What it holds against its peers is
+    /// then its own fault.
+    pub(super) fn should_step_aside(&self, now: Instant) -> bool {
+        self.race(now).has_most_bad_links(self.peers.seem_up(now)) && self.others_may_do_better(now)
     }
 
-    /// The rule for round trips misses one slow or narrow link, and takes two far nodes for the usual.
-    fn has_slow_link(&self, now: Instant, divisor: u64) -> bool {
-        let mut links = RoundTrips::default();
-        let hears = self.peers.heard(now).map(|(node, _)| node).collect();
-        links.add(self.me, hears, self.peers.round_trips(now).map(in_millis));
-        for (node, peer) in self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none()) {
-            links.add(node, peer.hears, peer.delays.links_ms);
-        }
-        let limit = |usual| (self.settings.slow_ms + u64::from(usual)) * TIMES_USUAL / divisor;
-        links.leave_out(self.me, self.sample.last_chain, limit)
-            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now)
+    /// Whether three other voters seem to be up, and not slow.
+    pub(super) fn others_may_do_better(&self, now: Instant) -> bool {
+        let is_fit = |&node: &NodeId| {
+            let latest = self.peers.latest(node);
+            latest.is_some_and(|(peer, _)| peer.voted_in.is_some() && peer.slow.is_none())
+        };
+        self.peers.seem_up(now).iter().filter(is_fit).count() >= MAJORITY
     }
 
-    fn is_short_of_cpu(&self, now: Instant) -> bool {
-        let floor = Span::millis(self.settings.slow_ms) * TIMES_USUAL;
-        millis(self.delays(now).tick_ms) > floor + self.usual(now, |it| it.tick_ms) * TIMES_USUAL
+    fn outage_limit(&self) -> Span {
+        OUTAGE_MIN.max(Span::millis(self.settings.stall_ms.max(self.settings.silence_ms)))
     }
 
-    fn is_lossy(&self, now: Instant, divisor: u64) -> bool {
-        let usual = u64::from(self.usual_of(now, |it| it.missed_heartbeats));
-        u64::from(self.losses.missed()) > (MISSED_MAX + usual * TIMES_USUAL) / divisor
+    /// Whether all have left it to others for too long to form a chain.
+    pub(super) fn is_unled(&self) -> bool {
+        self.unled_for >= self.outage_limit()
     }
 
-    /// A read may wait behind each of this node's lookups, while the others' disks are idle. Those may
-    /// even answer at once, if all that limits them is a rate.
-    fn read_max(&self, now: Instant) -> Span {
-        let queue = self.sample.lookups + 1;
-        Span::millis(self.settings.slow_ms) * TIMES_USUAL.max(queue / 2)
-            + self.usual(now, |it| it.read_ms) * TIMES_USUAL * queue
+    fn race(&self, now: Instant) -> Race {
+        let slow = Span::millis(self.settings.slow_ms);
+        Race::new((self.me, self.delays(now)), &self.peers, self.sample.last_chain, slow, now)
     }
 
-    /// Whether the latest read was slow, and only the usual time or this node's own lookups excuse it.
-    pub(super) fn excuses_read(&self, now: Instant) -> bool {
-        (self.slow_read()..=self.read_max(now)).contains(&self.reads.latency(now))
-    }
-
-    /// No shorter read is ever held against a disk.
-    pub(super) fn slow_read(&self) -> Span {
-        Span::millis(self.settings.slow_ms) * TIMES_USUAL
-    }
-
-    fn sync_max(&self, now: Instant) -> Span {
-        Span::millis(self.settings.slow_ms) + self.usual(now, |it| it.sync_ms) * TIMES_USUAL
-    }
-
-    /// The third shortest of the nodes' delays of one kind, or the longest if fewer are heard.
-    fn usual(&self, now: Instant, kind: impl Fn(Delays) -> u32) -> Span {
-        millis(self.usual_of(now, kind))
-    }
-
-    fn usual_of(&self, now: Instant, kind: impl Fn(Delays) -> u32) -> u32 {
-        let mut delays = [None; NODES];
-        self.all_delays(now).for_each(|(node, it)| delays[node.index()] = Some(kind(it)));
-        delays.sort_unstable();
-        delays.into_iter().flatten().take(MAJORITY).last().unwrap_or(0)
-    }
-
-    #[inline(always)]
-    fn all_delays(&self, now: Instant) -> impl Iterator<Item = (NodeId, Delays)> {
-        let others = self.peers.heard(now).map(|(node, status)| (node, status.delays));
-        others.chain([(self.me, self.delays(now))])
-    }
-
-    /// This node's own delays. Most callers want only one, and inlining spares them the others.
-    #[inline(always)]
+    /// This node's own times.
     pub(super) fn delays(&self, now: Instant) -> Delays {
+        let [heartbeats, probes, chain] =
+            [Traffic::Heartbeats, Traffic::Probes, Traffic::Chain].map(|kind| self.losses.of(kind));
+        // Only some links carry the chain's messages, so their losses count only while they do harm.
+        let chain = if self.is_chain_late { chain } else { [0; NODES] };
+        // A probe that outlasts its race has nothing to be compared with.
+        let raced = |probe: &Stopwatch| probe.latency(now) * u64::from(self.is_racing);
         Delays {
             sync_ms: in_millis(self.syncs.latency(now)),
+            read_us: in_micros(raced(&self.reads)),
+            lookups: self.sample.lookups,
+            job_ms: in_millis(raced(&self.jobs)),
+            event_us: in_micros(self.events.latency),
+            tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
             round_trip_ms: in_millis(self.peers.round_trip(now)),
             links_ms: self.peers.round_trips(now).map(in_millis),
-            checkpoint_ms: in_millis(self.checkpoints.longest_step()),
-            lookup_ms: in_millis(self.lookups.longest()),
-            read_ms: in_millis(self.reads.latency(now)),
-            missed_heartbeats: self.losses.missed(),
-            tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
+            losses: core::array::from_fn(|peer| heartbeats[peer].max(probes[peer]).max(chain[peer])),
+            missed_from: all_nodes().filter(|peer| heartbeats[peer.index()] > 0).collect(),
+            lost_requests: self.losses.of(Traffic::Requests),
+        }
+    }
+
+    /// This node did not get what it needed from the others, as their proposer.
+    pub(super) fn doubt_own_links(&mut self) {
+        if self.slow.is_none() {
+            (self.slow, self.score) = (Some(Slowness::Link), PROBATION);
         }
     }
 
@@ -451,11 +481,7 @@ impl Health {
 
     /// Whether this node is slow, or may be about to be found so.
     pub(super) fn is_suspect(&self, now: Instant) -> bool {
-        let is_at_gap = self.gaps.sender().is_some() || self.is_accused(now);
-        self.score > Span::ZERO
-            || self.slowness_now(now).is_some()
-            || is_at_gap
-            || self.should_step_aside(now)
+        self.score > Span::ZERO || self.slowness_now(now).is_some() || self.should_step_aside(now)
     }
 
     /// Whether an idle disk should be made to sync, since a judgement depends on how long that
@@ -463,7 +489,7 @@ impl Health {
     pub(super) fn wants_sync(&self, now: Instant) -> bool {
         let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
         let floor = Span::millis(self.settings.slow_ms);
-        let stands_out = |took| took > floor && took > self.sync_max(now);
+        let stands_out = |took| took > floor && took > self.race(now).sync_max();
         let is_being_assessed = self.score > Span::ZERO && self.slow.is_none();
         // Timeouts grow with the latest sync time, so an old slow sync must be replaced by a new
         // measurement.
@@ -476,12 +502,13 @@ impl Health {
     /// How long the disks and links of these nodes may hold up an answer. A disk that is far slower
     /// than most is not waited for, since a chain could do without it.
     pub(super) fn answer_time(&self, now: Instant, is_awaited: impl Fn(NodeId) -> bool) -> Span {
-        let sync_max = self.sync_max(now);
-        let syncs = self.all_delays(now).filter(|&(node, _)| is_awaited(node));
+        let race = self.race(now);
+        let sync_max = race.sync_max();
+        let syncs = race.times().filter(|&(node, _)| is_awaited(node));
         let slowest =
             syncs.map(|(_, it)| millis(it.sync_ms)).filter(|&took| took <= sync_max).max();
         slowest.unwrap_or(Span::ZERO) * SYNCS_PER_ANSWER
-            + self.usual(now, |it| it.round_trip_ms) * 2
+            + millis(race.usual(|delays| delays.round_trip_ms)) * 2
             + self.peers.queueing(now, is_awaited)
     }
 
@@ -517,14 +544,17 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at, has_served, .. } = self.watched.as_ref()?;
+        let Watched { chain, since, progress_at, has_served, unrenewed_for, .. } =
+            self.watched.as_ref()?;
         let silence = Span::millis(self.settings.silence_ms);
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
             let evict = |reason| Some(Verdict::Evict(other.node, reason));
             let latest = self.peers.latest(other.node).filter(|(_, at)| at > since);
             let heard_at = latest.map_or(*since, |(_, at)| at);
-            if now.since(heard_at) >= silence + self.peers.allowance(other.node, now) {
+            if self.peers.lost.contains(other.node)
+                || now.since(heard_at) >= silence + self.peers.allowance(other.node, now)
+            {
                 return evict(EvictionReason::Silent);
             }
             let Some((status, _)) = latest else { continue };
@@ -538,7 +568,7 @@ impl Health {
             slow = slow.or(status.slow.map(|cause| (other.node, cause)));
         }
         let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
-        let stall = if *has_served { stall } else { stall.max(GAP_KNOWN) };
+        let stall = if *has_served { stall } else { stall.max(START_STALL_MIN) };
         let is_member = |node| chain.nodes().any(|member| member == node);
         Some(match slow {
             Some((node, cause)) if self.can_do_without(node, now) => {
@@ -556,14 +586,18 @@ impl Health {
             _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {
                 Verdict::Stalled
             }
-            _ if self.is_overdue(now) => Verdict::Stalled,
+            _ if *unrenewed_for >= self.outage_limit()
+                && *unrenewed_for >= self.outage_limit() + self.answer_time(now, is_member) =>
+            {
+                Verdict::Stalled
+            }
             _ => Verdict::Healthy,
         })
     }
 }
 
-fn millis(count: u32) -> Span {
-    Span::millis(count.into())
+fn in_micros(span: Span) -> u32 {
+    span.as_micros().try_into().unwrap_or(u32::MAX)
 }
 
 fn in_millis(span: Span) -> u32 {

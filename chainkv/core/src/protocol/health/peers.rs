@@ -17,6 +17,8 @@ pub(in crate::protocol) struct Peers {
     allowance: Span,
     /// This node's own [`Status::busy_links`].
     pub(in crate::protocol) busy_links: NodeSet,
+    /// Those that have stopped answering pings, and have sent nothing since. They count as silent.
+    pub(in crate::protocol) lost: NodeSet,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,8 +49,9 @@ impl RoundTrip {
 
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        let (round_trips, crowded_at, allowance, busy_links) = Default::default();
-        Peers { me, silence, latest: [None; NODES], round_trips, crowded_at, allowance, busy_links }
+        let (round_trips, crowded_at, allowance, busy_links, lost) = Default::default();
+        let latest = [None; NODES];
+        Peers { me, silence, latest, round_trips, crowded_at, allowance, busy_links, lost }
     }
 
     /// A backlog for a node that has failed is no sign of load. So a link excuses only other nodes, and
@@ -213,7 +216,7 @@ impl Peers {
         now: Instant,
     ) -> impl Iterator<Item = (NodeId, &Status)> {
         all_nodes().filter_map(move |node| {
-            let (status, at) = self.latest(node)?;
+            let (status, at) = self.latest(node).filter(|_| !self.lost.contains(node))?;
             let age = now.since(at);
             (age < self.silence || age < self.silence + self.allowance(node, now))
                 .then_some((node, status))

@@ -3,8 +3,9 @@
 
 use super::*;
 use crate::chain::{NodeSet, all_nodes};
+use crate::links::Counts;
 use crate::{BootId, Epoch, Member, Status};
-use Slowness::{Checkpoint, Disk, Link};
+use Slowness::{Checkpoint, Disk, Link, Processor};
 use Verdict::{Evict, Healthy, Overloaded, Stalled};
 use alloc::vec::Vec;
 
@@ -17,10 +18,14 @@ struct State {
     sync_ms: u64,
     /// Added to each message that it sends.
     delay_ms: u64,
-    /// How long each step of a checkpoint takes, if one is under way.
-    step_ms: Option<u64>,
-    /// Likewise for rounds of lookups.
-    lookup_ms: Option<u64>,
+    read_ms: u64,
+    job_ms: u64,
+    /// What even an empty event takes.
+    event_ms: u64,
+    /// The lookups under way, which are late.
+    lookups: u32,
+    /// Whether its dummy entries and one of its real ones are lost at each tick.
+    loses_entries: bool,
     is_congested: bool,
     is_up: bool,
     hears_peers: bool,
@@ -30,8 +35,11 @@ struct State {
 const WELL: State = State {
     sync_ms: 1,
     delay_ms: 0,
-    step_ms: None,
-    lookup_ms: None,
+    read_ms: 1,
+    job_ms: 1,
+    event_ms: 0,
+    lookups: 0,
+    loses_entries: false,
     is_congested: false,
     is_up: true,
     hears_peers: true,
@@ -42,12 +50,16 @@ const fn syncs_in(sync_ms: u64) -> State {
     State { sync_ms, ..WELL }
 }
 
-const fn checkpoints(step_ms: u64, is_congested: bool) -> State {
-    State { step_ms: Some(step_ms), is_congested, commits: false, ..WELL }
+const fn checkpoints(job_ms: u64, is_congested: bool) -> State {
+    State { job_ms, is_congested, commits: false, ..WELL }
 }
 
-const fn looks_up_in(round_ms: u64) -> State {
-    State { lookup_ms: Some(round_ms), ..WELL }
+const fn reads_in(read_ms: u64, lookups: u32) -> State {
+    State { read_ms, lookups, ..WELL }
+}
+
+const fn handles_in(event_ms: u64) -> State {
+    State { event_ms, lookups: 1, ..WELL }
 }
 
 /// A node's state, by the milliseconds since the incident began.
@@ -60,36 +72,59 @@ fn verdicts(victim: Script, others: Script) -> Vec<(u64, Verdict)> {
     let mut nodes: Vec<_> = all_nodes().map(|me| Health::new(me, Settings::default())).collect();
     nodes.iter_mut().for_each(|node| node.joined(chain.clone(), Instant(Span::ZERO)));
     let (mut seen, mut sent, mut committed) = (Vec::new(), Vec::new(), 0);
+    let (mut probes_end_at, mut counts) = ([[None; 2]; NODES], [Counts::default(); NODES]);
     for time in 1..=60_000_u64 {
         let now = Instant(Span::millis(time));
         let script = |node| if node == VICTIM { victim } else { others };
         let state = |node| time.checked_sub(1_000).map_or(WELL, script(node));
         committed += u64::from(all_nodes().all(|node| state(node).commits));
         for (me, node) in all_nodes().zip(&mut nodes).filter(|&(me, _)| state(me).is_up) {
-            let State { sync_ms, delay_ms, step_ms, is_congested, .. } = state(me);
+            let State { sync_ms, delay_ms, read_ms, job_ms, lookups, is_congested, .. } = state(me);
             if node.syncs.age(now) >= Span::millis(sync_ms) || !node.syncs.is_running() {
                 node.syncs.stop(now);
                 node.syncs.start(now);
             }
-            if time % 250 == 0 {
-                let checkpoint_step = step_ms.map(|step| time / step);
+            let is_tick = time % 250 == 0;
+            if is_tick {
                 let sample = Sample {
                     committed,
                     is_idle: false,
                     is_voter: true,
                     is_congested,
-                    checkpoint_step,
-                    step_age: Span::secs(1),
-                    lookup_round: state(me).lookup_ms.map(|round| time / round),
+                    has_late_work: lookups > 0 || job_ms >= 250,
+                    lookups,
                     ..Sample::default()
                 };
                 node.tick(now, sample);
-                sent.push((time + delay_ms, me, status(node, is_congested, now)));
+                [now, now + Span::millis(state(me).event_ms)]
+                    .into_iter()
+                    .for_each(|at| node.events.note(at));
+                counts[me.index()][Traffic::Probes as usize] += u16::from(state(me).loses_entries);
+                sent.push((
+                    time + delay_ms,
+                    me,
+                    status(node, is_congested, now),
+                    counts[me.index()],
+                ));
+            }
+            let probes = [(&mut node.reads, read_ms), (&mut node.jobs, job_ms)];
+            for ((probe, takes), ends_at) in probes.into_iter().zip(&mut probes_end_at[me.index()])
+            {
+                if ends_at.take_if(|ends_at| *ends_at <= time).is_some() {
+                    probe.stop(now);
+                }
+                if is_tick && node.is_racing && probe.start(1, now) {
+                    *ends_at = Some(time + takes);
+                }
             }
         }
-        for (_, from, status) in sent.extract_if(.., |(due, ..)| *due <= time) {
-            let hearers = all_nodes().zip(&mut nodes).filter(|&(me, _)| state(me).hears_peers);
-            hearers.for_each(|(_, node)| node.peers.record(from, status, now));
+        for (_, from, status, counts) in sent.extract_if(.., |(due, ..)| *due <= time) {
+            let hearers =
+                all_nodes().zip(&mut nodes).filter(|&(me, _)| me != from && state(me).hears_peers);
+            for (_, node) in hearers {
+                node.peers.record(from, status, now);
+                node.losses.count(from, status.boot, counts, now);
+            }
         }
         let verdict = nodes[0].verdict(now).expect("it is in a chain");
         if seen.last().map_or(Healthy, |&(_, last)| last) != verdict {
@@ -109,6 +144,7 @@ fn status(node: &Health, congested: bool, now: Instant) -> Status {
         slow,
         delays,
         clocks,
+        calls_race: node.calls_race,
         ..Status::default()
     }
 }
@@ -122,7 +158,7 @@ fn each_incident_gets_its_verdict_in_time() {
     let well: Script = |_| WELL;
     // Each verdict comes with the time by which it must have been reached. No other may be.
     #[rustfmt::skip]
-    let table: [Row<'_>; 23] = [
+    let table: [Row<'_>; 29] = [
         ("nothing is wrong", well, well, &[]),
         ("a node dies", |_| State { is_up: false, ..WELL }, well, &[(1_250, Evict(VICTIM, EvictionReason::Silent))]),
         ("a node hears nobody", |_| State { hears_peers: false, ..WELL }, well, &[(1_500, Evict(VICTIM, EvictionReason::OneWayLink))]),
@@ -138,9 +174,15 @@ fn each_incident_gets_its_verdict_in_time() {
         ("a slow disk recovers", |at| syncs_in(if at < 10_000 { 900 } else { 1 }), well, &[(2_250, slow(Disk)), (12_500, Healthy)]),
         ("a disk hovers at the limit", |at| syncs_in(if at % 8_000 < 4_000 { 35 } else { 25 }), well, &[(2_250, slow(Disk))]),
         ("every disk is slow", |_| syncs_in(900), |_| syncs_in(700), &[]),
-        ("a disk's reads are throttled, which once stopped writes for 25 s", |_| looks_up_in(2_700), |_| looks_up_in(2), &[(2_750, slow(Disk))]),
-        ("every disk reads slowly, and one goes on after the others", |_| looks_up_in(6_000), |at| if at % 6_000 < 2_000 { looks_up_in(3_000) } else { WELL }, &[]),
-        ("one node's cache is cold", |_| looks_up_in(100), |_| looks_up_in(2), &[]),
+        ("a disk's reads are throttled, which once stopped writes for 25 s", |_| reads_in(170, 16), |_| reads_in(1, 0), &[(2_750, slow(Disk))]),
+        ("every disk reads slowly, and one goes on after the others", |_| reads_in(400, 16), |at| reads_in(200, if at % 6_000 < 2_000 { 16 } else { 0 }), &[]),
+        ("one node's cache is cold", |_| reads_in(6, 16), |_| reads_in(2, 0), &[]),
+        ("the tail's reads wait behind its lookups, on disks that are all throttled", |_| reads_in(120, 24), |_| reads_in(5, 0), &[]),
+        ("a processor is slow", |_| handles_in(3), well, &[(2_500, slow(Processor))]),
+        ("every processor is slow, and one has a queue", |_| State { delay_ms: 300, ..handles_in(14) }, |_| handles_in(14), &[]),
+        ("a node's entries are lost", |_| State { loses_entries: true, ..WELL }, well, &[(3_000, slow(Link))]),
+        ("they are lost for a moment", |at| State { loses_entries: at < 500, ..WELL }, well, &[]),
+        ("every node's entries are lost", |_| State { loses_entries: true, ..WELL }, |_| State { loses_entries: true, ..WELL }, &[]),
         ("a link is slow", |_| State { delay_ms: 100, ..WELL }, well, &[(3_000, slow(Link))]),
         ("every link is slow", |_| State { delay_ms: 150, ..WELL }, |_| State { delay_ms: 100, ..WELL }, &[]),
         ("one node's checkpoint stops", |_| checkpoints(FOREVER, true), well, &[(0, Overloaded), (2_250, slow(Checkpoint))]),
@@ -208,13 +250,25 @@ fn assert_not_slow_with_fast_clock(percent: u64) {
 }
 
 #[test]
-fn a_clock_that_runs_a_tenth_fast_is_no_slow_link() {
-    assert_not_slow_with_fast_clock(10);
+fn a_clock_that_runs_fast_is_no_slow_link() {
+    [10, 20].into_iter().for_each(assert_not_slow_with_fast_clock);
 }
 
-/// A known issue. A round trip is what is left once the peer has taken off its own wait, by its own clock.
 #[test]
-#[should_panic(expected = "n2 calls itself slow")]
-fn a_clock_that_runs_a_fifth_fast_is_no_slow_link() {
-    assert_not_slow_with_fast_clock(20);
+fn a_message_that_comes_late_takes_its_loss_back() {
+    let mut losses = Losses::default();
+    let mut heartbeat = |received, sent| {
+        (0..received).for_each(|_| losses.received(VICTIM, Traffic::Chain));
+        losses.count(VICTIM, BootId(1), [0, 0, sent, 0], Instant(Span::ZERO));
+        losses.of(Traffic::Chain)[VICTIM.index()]
+    };
+    // The counts wrap, and what was missing at first is of no account.
+    let counts = [
+        heartbeat(0, u16::MAX),
+        heartbeat(3, 4),
+        heartbeat(4, 9),
+        heartbeat(2, 9),
+        heartbeat(1, 9),
+    ];
+    assert_eq!(counts, [0, 0, 1, 1, 0]);
 }

@@ -234,7 +234,6 @@ impl Protocol {
     pub(super) fn tick_reconfiguration(&mut self, io: &mut Io<'_>, now: Instant) {
         self.let_order_lapse(now);
         self.bound_waits(io, now);
-        self.try_accused(io, now);
         self.tick_proposal(io, now);
         self.consider_proposing(io, now);
         if self.ticks.is_multiple_of(128)
@@ -254,9 +253,22 @@ impl Protocol {
         if self.reason_to_propose(now).is_some() {
             self.reconfiguration.backing_off = true;
             let hasty = buggify!(io.host, "proposal.no_backoff");
-            let backoff = if hasty { Span::ZERO } else { io.jitter(BACKOFF) };
+            let backoff = match self.first_survivor() {
+                _ if hasty => Span::ZERO,
+                Some(first) if first == self.me.node => Span::ZERO,
+                Some(_) => BACKOFF / 2 + io.jitter(BACKOFF),
+                None => io.jitter(BACKOFF),
+            };
             io.set_timer(Timer::Proposer, backoff);
         }
+    }
+
+    /// All members find together that one is lost. The first of the rest then proposes at once, and the
+    /// others only if it has not.
+    fn first_survivor(&self) -> Option<NodeId> {
+        let chain = &self.membership.as_ref()?.chain;
+        let is_lost = |node: &NodeId| self.health.peers.lost.contains(*node);
+        chain.nodes().find(is_lost).and(chain.nodes().find(|node| !is_lost(node)))
     }
 
     pub(crate) fn proposer_timer(&mut self, io: &mut Io<'_>) {

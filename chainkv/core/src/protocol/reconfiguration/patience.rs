@@ -12,7 +12,6 @@ use crate::io::{Io, warning};
 use crate::protocol::Protocol;
 use crate::protocol::health::{EvictionReason, Verdict};
 use crate::protocol::timeouts::{GRACE, PATIENCE, PROBATION};
-use crate::{Message, Position};
 use alloc::vec::Vec;
 use reprise_host::{Instant, NodeId, sometimes};
 
@@ -66,17 +65,7 @@ impl Protocol {
                 .latest(source.0)
                 .is_none_or(|it| !it.0.busy_links.contains(self.me.node))
         {
-            self.health.gaps.accuse(member(source), now);
-        }
-    }
-
-    /// Asks for none of its log, which is enough to learn whether its answers arrive.
-    pub(super) fn try_accused(&mut self, io: &mut Io<'_>, now: Instant) {
-        let accused = self.health.gaps.accused();
-        if let Some((node, _)) = self.health.peers.heard(now).find(|it| Some(it.0) == accused) {
-            sometimes!(io.host, "health.tries_accused_sender");
-            let last = Position { index: u64::MAX, ..Position::default() };
-            io.send(node, Message::Fetch { last, matched: last.index, extra_bytes: 0 });
+            self.health.distrust.add(member(source), now);
         }
     }
 

@@ -3,7 +3,7 @@
 use super::{absence, fires, quiet, restarts, unloaded};
 use crate::injected_bug::{Inbox, InjectedBug, encoded};
 use crate::plan;
-use chainkv_core::{Message, Status};
+use chainkv_core::{BootId, Message, Status};
 use reprise::plan::Plan;
 use reprise::{Disk, Host, NodeId, Span};
 use serde_json::json;
@@ -26,7 +26,10 @@ fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
                     self.0.push((from, message));
                     vec![]
                 }
-                Message::Heartbeat { .. } => self.0.drain(..).chain([(from, message)]).collect(),
+                Message::Heartbeat { .. } => {
+                    let held = self.0.extract_if(.., |(sender, _)| *sender == from);
+                    held.chain([(from, message)]).collect()
+                }
                 _ => vec![(from, message)],
             }
         }
@@ -49,7 +52,8 @@ fn efficiency_catches_reads_that_depend_on_retrying() {
         fn send(&mut self, message: Message) -> Option<Message> {
             let is_first =
                 matches!(message, Message::Read { .. }) && self.0.insert(encoded(&message));
-            (!is_first).then_some(message)
+            // A gateway ignores this. With nothing in its place, the store would blame the tail's links.
+            Some(if is_first { Message::Registered { boot: BootId(0), session: 0 } } else { message })
         }
     }
     fires::<LosesFirstReads>(&idle(), "efficiency", "most reads are slow");

@@ -65,14 +65,30 @@ fn lease_catches_a_new_chain_that_starts_before_the_old_lease_has_ended() {
         json!({ "at": "10s", "lasts": "4s", "target": from, "do": { "loss": loss } })
     };
     let (tail, all) = (&json!({ "role": "tail" }), &json!("all"));
-    let mut plan = plan(json!([
+    let plan = plan(json!([
         lose("heartbeat", tail, all),
         lose("heartbeat", all, tail),
         lose("seal", all, tail),
     ]));
+    let mut plan = with(plan, LOCAL_READS);
     fires::<SkipsLeaseWait>(&plan, "lease", "lease outlived its chain");
     plan.workload.only_during = Some(Vec::new());
     fires::<SkipsLeaseWait>(&plan, "lease", "lease outlived its chain");
+}
+
+#[test]
+fn lease_catches_a_tail_that_reads_alone_and_denies_it() {
+    edits_sent!(Denies, |mut message| {
+        if let Message::Renew { reads_alone, .. } = &mut message {
+            *reads_alone = false;
+        }
+        Some(message)
+    });
+    fires::<Denies>(
+        &with(quiet(), LOCAL_READS),
+        "lease",
+        "lease read that no later chain waits for",
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ fn membership_catches_a_restarted_node_that_answers_for_its_predecessor() {
     struct AnswersAnyRenewal;
     impl InjectedBug for AnswersAnyRenewal {
         fn receive(&mut self, host: &mut dyn Host, from: NodeId, message: Message) -> Inbox {
-            let Message::Renew { epoch, round } = message else { return vec![(from, message)] };
+            let Message::Renew { epoch, round, .. } = message else { return vec![(from, message)] };
             let wall = host.wall_time();
             host.send(from, &encoded(&Message::Renewed { epoch, round, wall }));
             vec![]
