@@ -36,7 +36,7 @@ use crate::message::is_node;
 use crate::quorum::has_three_voters;
 use crate::storage::{Incoming, SeatFile, Store};
 use crate::{
-    Entry, Epoch, Member, Message, Position, Processes, Route, Settings, Status,
+    Entry, Epoch, Member, Message, Position, Processes, Route, Settings, Slowness, Status,
 };
 use catch_up::{CatchUp, Fetched, Need, Sender};
 use dear_reads::DearReads;
@@ -79,6 +79,8 @@ pub(crate) struct Protocol {
     emptied_for: Option<Position>,
     sender: Sender,
     health: Health,
+    /// What the log last said is slow about this node.
+    logged_slowness: Option<Slowness>,
     ticks: u64,
     /// When a tick last sent a heartbeat.
     beat_at: Instant,
@@ -126,6 +128,7 @@ impl Protocol {
             reconfiguration: Reconfiguration::default(),
             sender: Sender::default(),
             health: Health::new(me.node, settings),
+            logged_slowness: None,
             ticks: 0,
             beat_at: io.host.now(),
             mending: Mending::default(),
@@ -283,7 +286,7 @@ impl Protocol {
     fn tick_health(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
         let late = (Span::millis(self.settings.slow_ms) * 4).min(TICK);
         let has_late_read = self.has_read_older_than(late, now);
-        let (store, was_slow) = (&mut self.store, self.health.slow());
+        let store = &mut self.store;
         let has_late_lookup = store.tick_lookups();
         let has_late_step = store.step_began().is_some_and(|began| now.since(began) >= TICK);
         let committed = store.committed();
@@ -314,7 +317,8 @@ impl Protocol {
         let is_overloaded =
             sample.is_congested && self.health.verdict(now) == Some(Verdict::Overloaded);
         sometimes!(io.host, is_overloaded, "chain.waits_out_overload");
-        match (was_slow, self.health.slow()) {
+        match (core::mem::replace(&mut self.logged_slowness, self.health.slow()), self.health.slow()) {
+            (_, Some(Slowness::Stopping)) => {}
             (None, Some(cause)) => {
                 let (delays, rates) = (self.health.delays(now), self.health.capacity.rates());
                 warning!(

@@ -37,8 +37,8 @@ pub(super) struct Checkpoints {
     pub(super) cannot_merge: bool,
     /// The free bytes that checkpoints leave alone when they pile up, since a full log ends the process.
     pub(super) log_room: u64,
-    /// Counts the jobs that writes may have to wait for, and says when the latest began.
-    pub(super) step: (u64, Instant),
+    /// When the latest began of the jobs that writes may have to wait for.
+    pub(super) step: Instant,
 }
 
 #[derive(Default)]
@@ -62,7 +62,7 @@ impl Merging {
 impl Checkpoints {
     /// Nothing is merged before the first checkpoint, so a node can boot and vote on a full disk.
     pub(super) fn new(engine: Box<dyn Engine>) -> Checkpoints {
-        let step = (0, Instant(Span::ZERO));
+        let step = Instant(Span::ZERO);
         Checkpoints {
             engine: Some(engine),
             waiting: None,
@@ -183,7 +183,7 @@ impl Checkpoints {
     /// Trying again is no progress.
     fn count_step(&mut self, host: &mut dyn Host) {
         if self.rest.is_none() {
-            self.step = (self.step.0 + 1, host.now());
+            self.step = host.now();
         }
     }
 

@@ -40,7 +40,7 @@ impl Store {
     /// When the present step of checkpointing or merging began, if one is under way.
     pub(crate) fn step_began(&self) -> Option<Instant> {
         let checkpoints = &self.table.checkpoints;
-        (!checkpoints.is_idle()).then_some(checkpoints.step.1)
+        (!checkpoints.is_idle()).then_some(checkpoints.step)
     }
 
     /// Starts a checkpoint, unless one is under way or there is nothing to save.

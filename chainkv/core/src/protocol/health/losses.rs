@@ -2,7 +2,8 @@
 //! losses, and heartbeats may pass where entries do not.
 //!
 //! Each heartbeat says how many messages its sender has sent so far. Any that have not arrived are lost, or
-//! else late. A late one takes the loss back when it comes, so a loss counts only from the next heartbeat on.
+//! else overtaken. Overtaking makes their number go up and down, while losses only raise it. So only a new
+//! high counts, from the next heartbeat on, and until the number falls below it.
 
 use super::Peers;
 use crate::chain::all_nodes;
@@ -29,11 +30,13 @@ struct Tally {
     received: u16,
     /// How many had not arrived by the last heartbeat. It wraps, so only its changes mean anything.
     missing: u16,
-    /// Each interval between two heartbeats in which more went missing: its start, and how many. So a
-    /// partition counts once, and a long one is forgotten as soon as it ends.
-    rises: VecDeque<(Instant, u16)>,
-    /// Whether the last heartbeat made the last of them.
-    has_just_risen: bool,
+    /// How far that is below its recent high, and when it was last there.
+    below_high: u16,
+    high_at: Option<Instant>,
+    /// Each new high, with the start of the interval between heartbeats that led to it. So a partition
+    /// counts once, and a long one is forgotten as soon as it ends.
+    highs: VecDeque<(Instant, u16)>,
+    is_new_high: bool,
 }
 
 impl Losses {
@@ -55,15 +58,9 @@ impl Losses {
         link.is_overdue = false;
         for (tally, sent) in link.tallies.iter_mut().zip(sent) {
             let missing = sent.wrapping_sub(tally.received);
-            let change = missing.wrapping_sub(tally.missing).cast_signed();
-            tally.missing = missing;
-            tally.has_just_risen = change > 0;
             match before {
-                None => tally.rises.clear(),
-                Some((_, since)) if change > 0 => {
-                    tally.rises.push_back((since, change.unsigned_abs()))
-                }
-                Some(_) => tally.take_back(change.unsigned_abs()),
+                Some((_, since)) => tally.update(missing, since, now),
+                None => *tally = Tally { received: tally.received, missing, ..Tally::default() },
             }
         }
     }
@@ -72,7 +69,7 @@ impl Losses {
     pub(super) fn tick(&mut self, peers: &Peers, is_on_time: bool, now: Instant) {
         for (node, link) in all_nodes().zip(&mut self.0) {
             for tally in &mut link.tallies {
-                tally.rises.retain(|&(since, _)| now.since(since) < LOSS_MEMORY);
+                tally.highs.retain(|&(since, _)| now.since(since) < LOSS_MEMORY);
             }
             let silence = link.counted.map(|(_, at)| now.since(at));
             link.is_overdue = is_on_time
@@ -88,8 +85,8 @@ impl Losses {
             let tally = &link.tallies[traffic as usize];
             // A heartbeat may well overtake other messages, but not the heartbeat before it.
             let count = match traffic {
-                Traffic::Heartbeats => tally.rises.len() + usize::from(link.is_overdue),
-                _ => tally.rises.len().saturating_sub(tally.has_just_risen.into()),
+                Traffic::Heartbeats => tally.highs.len() + usize::from(link.is_overdue),
+                _ => tally.highs.len().saturating_sub(tally.is_new_high.into()),
             };
             count.try_into().unwrap_or(u8::MAX)
         })
@@ -97,12 +94,21 @@ impl Losses {
 }
 
 impl Tally {
-    fn take_back(&mut self, mut arrived: u16) {
-        while let Some((_, lost)) = self.rises.pop_back_if(|(_, lost)| *lost <= arrived) {
-            arrived -= lost;
+    fn update(&mut self, missing: u16, since: Instant, now: Instant) {
+        if self.high_at.is_none_or(|at| now.since(at) >= LOSS_MEMORY) {
+            (self.below_high, self.high_at) = (0, Some(now));
         }
-        if let Some((_, lost)) = self.rises.back_mut() {
-            *lost -= arrived;
+        let high = self.missing.wrapping_add(self.below_high);
+        let above_high = missing.wrapping_sub(high).cast_signed();
+        self.missing = missing;
+        self.below_high = above_high.min(0).unsigned_abs();
+        self.is_new_high = above_high > 0;
+        if above_high >= 0 {
+            self.high_at = Some(now);
+        }
+        self.highs.retain(|&(_, high)| missing.wrapping_sub(high).cast_signed() >= 0);
+        if self.is_new_high {
+            self.highs.push_back((since, missing));
         }
     }
 }

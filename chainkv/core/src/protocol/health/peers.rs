@@ -231,7 +231,7 @@ impl Peers {
                 || self.heard(now).next().is_none()
                 || self.heard(now).any(|(peer, it)| peer == node || it.hears.contains(node))
         };
-        all_nodes().filter(is_up).collect()
+        all_nodes().filter(is_up).filter(|&node| !self.lost.contains(node)).collect()
     }
 
     /// The peers that have been heard from lately, and that hear this node too.
