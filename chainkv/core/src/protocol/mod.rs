@@ -317,7 +317,10 @@ impl Protocol {
         let is_overloaded =
             sample.is_congested && self.health.verdict(now) == Some(Verdict::Overloaded);
         sometimes!(io.host, is_overloaded, "chain.waits_out_overload");
-        match (core::mem::replace(&mut self.logged_slowness, self.health.slow()), self.health.slow()) {
+        match (
+            core::mem::replace(&mut self.logged_slowness, self.health.slow()),
+            self.health.slow(),
+        ) {
             (_, Some(Slowness::Stopping)) => {}
             (None, Some(cause)) => {
                 let (delays, rates) = (self.health.delays(now), self.health.capacity.rates());
@@ -511,10 +514,18 @@ impl Protocol {
             has_data: self.has_data(),
             forcing: self.reconfiguration.is_forcing(),
             route: self.route,
-            hears: health.peers.heard(now).map(|(node, _)| node).collect(),
+            // One that was lost for a moment must not take this node for deaf, and drop it.
+            hears: health
+                .peers
+                .heard(now)
+                .chain(health.peers.on_time(now))
+                .map(|(node, _)| node)
+                .collect(),
             hears_on_time: health.peers.on_time(now).map(|(node, _)| node).collect(),
             healthy: health.is_healthy(now),
-            proposing: self.reconfiguration.is_public(),
+            // Others must neither wait for a disk that hangs, nor compete with one that is as slow as theirs.
+            proposing: self.reconfiguration.is_public()
+                || (self.reconfiguration.is_proposing() && health.syncs_in_time(now)),
             caught_up: self.membership.is_none()
                 && self.catch_up.is_caught_up(&self.store, health, now)
                 && !health.is_suspect(now)

@@ -92,7 +92,10 @@ impl Protocol {
     /// Has this node timed at whatever some node is in doubt about.
     pub(super) fn tick_probes(&mut self, io: &mut Io<'_>, now: Instant) {
         self.probe_links(io, None, now);
-        if !self.health.is_racing {
+        if self.health.is_racing {
+            self.time_events(io);
+        }
+        if !self.health.races_disk() {
             return;
         }
         let reads = self.health.reads_to_time(now);
@@ -103,7 +106,6 @@ impl Protocol {
         if self.health.jobs.start(1, now) {
             job::spawn(io.host, |_| JobOutput::JobProbed);
         }
-        self.time_events(io);
     }
 
     /// While some link loses messages, each heartbeat is answered by a dummy entry. All links then carry

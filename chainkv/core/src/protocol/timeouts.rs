@@ -54,6 +54,9 @@ pub(super) const LOSS_MEMORY: Span = Span::secs(4);
 /// How long a chain counts as late after its work has stood still.
 pub(super) const LATENESS_MEMORY: Span = Span::secs(2);
 
+/// A member that has lost messages does not wait for `stall_ms` once nothing has committed for this long.
+pub(super) const STOP_MIN: Span = Span::secs(1);
+
 /// By then both ends of a link know that entries are lost on it. A chain that has never committed
 /// gets this long whatever `stall_ms` is, or each new chain could have the same link.
 pub(super) const START_STALL_MIN: Span = Span::secs(2);

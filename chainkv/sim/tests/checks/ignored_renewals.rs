@@ -11,8 +11,11 @@ use serde_json::json;
 struct Unexcused<const IS_LATE: bool>;
 
 impl<const IS_LATE: bool> InjectedBug for Unexcused<IS_LATE> {
-    const SETTINGS: &[(&str, u64)] =
-        if IS_LATE { &[("silence_ms", 6_000), ("stall_ms", 6_000), ("slow_ms", 6_000)] } else { &[] };
+    const SETTINGS: &[(&str, u64)] = if IS_LATE {
+        &[("silence_ms", 6_000), ("stall_ms", 6_000), ("slow_ms", 6_000)]
+    } else {
+        &[]
+    };
 
     fn edit_service(service: Service) -> Service {
         let tolerance = |action: &Action| match action {

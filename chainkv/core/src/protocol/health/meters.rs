@@ -6,6 +6,8 @@ use reprise_host::{Instant, Span};
 /// So many slow syncs in one spell are no chance, even with quick ones between.
 const SLOW_SYNCS_MIN: u32 = 8;
 
+const REST_MAX: Span = Span::secs(2);
+
 /// Times the syncs of the log.
 #[derive(Default)]
 pub(in crate::protocol) struct SyncMeter {
@@ -77,19 +79,29 @@ pub(in crate::protocol) struct Stopwatch {
     /// When the present one began, and how many equal steps it has.
     running: Option<(Instant, u32)>,
     last_step: Span,
+    rests_until: Option<Instant>,
 }
 
 impl Stopwatch {
     /// Whether a probe may begin now. It is then timed until [`Self::stop`].
     pub(in crate::protocol) fn start(&mut self, steps: u32, now: Instant) -> bool {
-        let is_idle = self.running.is_none();
-        self.running.get_or_insert((now, steps));
-        is_idle
+        let is_due = self.running.is_none() && self.rests_until.is_none_or(|until| until <= now);
+        if is_due {
+            self.running = Some((now, steps));
+        }
+        is_due
     }
 
+    /// Probes must not take most of a slow disk's time, so each is followed by a rest.
     pub(in crate::protocol) fn stop(&mut self, now: Instant) {
         self.last_step = self.present_step(now);
-        self.running = None;
+        self.rests_until =
+            self.running.take().map(|(began, _)| now + (now.since(began) * 3).min(REST_MAX));
+    }
+
+    /// A verdict depends on the next probe.
+    pub(super) fn hurry(&mut self) {
+        self.rests_until = None;
     }
 
     fn present_step(&self, now: Instant) -> Span {

@@ -22,7 +22,7 @@ pub(super) use peers::{Peers, are_linked};
 
 use super::timeouts::{
     LATENESS_MEMORY, OUTAGE_MIN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, START_STALL_MIN,
-    TICK,
+    STOP_MIN, TICK,
 };
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::links::Traffic;
@@ -33,7 +33,7 @@ use distrust::Distrust;
 use lookout::Lookout;
 use losses::Losses;
 use meters::{EventMeter, Stopwatch, SyncMeter};
-use race::{Race, millis};
+use race::{Race, SLOW_OVER_EVENT, millis};
 use reprise_host::{Instant, NodeId, Span};
 
 /// A probe makes this many reads for each lookup of a node whose reads are late.
@@ -147,6 +147,8 @@ struct Watched {
     holders: usize,
     /// For how long the tail's round of renewals has been open, though all members are up.
     unrenewed_for: Span,
+    /// For how long none of its entries has committed, whatever the reason.
+    uncommitted_for: Span,
 }
 
 impl Health {
@@ -208,6 +210,7 @@ impl Health {
             has_served: false,
             holders: 0,
             unrenewed_for: Span::ZERO,
+            uncommitted_for: Span::ZERO,
         });
     }
 
@@ -241,7 +244,10 @@ impl Health {
         self.events.tick(self.is_racing);
         self.assess_self(now, elapsed);
         self.plan_probes(now);
+        let has_stopped =
+            self.watched.as_ref().is_some_and(|watched| watched.uncommitted_for >= STOP_MIN);
         match self.verdict(now) {
+            _ if has_stopped => self.take_blame(true, now),
             Some(Verdict::Stalled) => self.take_blame(true, now),
             Some(Verdict::Evict(..)) => self.take_blame(false, now),
             _ => {}
@@ -263,9 +269,13 @@ impl Health {
     fn plan_probes(&mut self, now: Instant) {
         self.calls_race = self.sample.has_late_work || self.score > Span::ZERO;
         self.is_racing = self.calls_race || self.peers.heard(now).any(|(_, peer)| peer.calls_race);
-        if !self.is_racing {
+        if !self.races_disk() {
             self.reads.forget();
             self.jobs.forget();
+        }
+        if self.score > Span::ZERO {
+            self.reads.hurry();
+            self.jobs.hurry();
         }
         let race = self.race(now);
         self.tries_links = race.has_losses();
@@ -273,6 +283,12 @@ impl Health {
         let usual_write = millis(race.usual(|delays| delays.sync_ms))
             + millis(race.usual(|delays| delays.round_trip_ms)) * 3;
         self.patience = Span::millis(self.settings.slow_ms) + usual_write;
+    }
+
+    /// On a slow processor, probes of the disk would only time the queue of events, and lengthen it.
+    pub(super) fn races_disk(&self) -> bool {
+        self.is_racing
+            && self.events.latency <= Span::millis(self.settings.slow_ms) / SLOW_OVER_EVENT
     }
 
     /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
@@ -299,6 +315,8 @@ impl Health {
             let stands_still = !before.is_idle
                 && before.last > before.committed
                 && self.sample.committed == before.committed;
+            watched.uncommitted_for =
+                if stands_still { watched.uncommitted_for + elapsed } else { Span::ZERO };
             if stands_still || watched.unrenewed_for >= limit / 2 {
                 self.late_at = Some(now);
             }
@@ -440,7 +458,7 @@ impl Health {
         // Only some links carry the chain's messages, so their losses count only while they do harm.
         let chain = if self.is_chain_late { chain } else { [0; NODES] };
         // A probe that outlasts its race has nothing to be compared with.
-        let raced = |probe: &Stopwatch| probe.latency(now) * u64::from(self.is_racing);
+        let raced = |probe: &Stopwatch| probe.latency(now) * u64::from(self.races_disk());
         Delays {
             sync_ms: in_millis(self.syncs.latency(now)),
             read_us: in_micros(raced(&self.reads)),
@@ -450,7 +468,9 @@ impl Health {
             tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
             round_trip_ms: in_millis(self.peers.round_trip(now)),
             links_ms: self.peers.round_trips(now).map(in_millis),
-            losses: core::array::from_fn(|peer| heartbeats[peer].max(probes[peer]).max(chain[peer])),
+            losses: core::array::from_fn(|peer| {
+                heartbeats[peer].max(probes[peer]).max(chain[peer])
+            }),
             missed_from: all_nodes().filter(|peer| heartbeats[peer.index()] > 0).collect(),
             lost_requests: self.losses.of(Traffic::Requests),
         }
@@ -477,6 +497,11 @@ impl Health {
     /// Why no chain should have this node.
     pub(super) fn slow(&self) -> Option<Slowness> {
         self.slow
+    }
+
+    /// Whether this node's disk is keeping up with the others'.
+    pub(super) fn syncs_in_time(&self, now: Instant) -> bool {
+        self.syncs.latency(now) <= self.race(now).sync_max()
     }
 
     /// Whether this node is slow, or may be about to be found so.

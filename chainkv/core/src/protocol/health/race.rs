@@ -16,8 +16,10 @@ use reprise_host::{Instant, NodeId, Span};
 const TIMES_USUAL: u64 = 4;
 /// A link may lose messages this often, beyond what is usual. Two short faults do not make it lossy.
 const LOSSES_MAX: u64 = 2;
+/// An event is never slow if it takes at most this fraction of `slow_ms`.
+pub(super) const SLOW_OVER_EVENT: u64 = 50;
 /// Where all processors are slow, any time may include a wait behind this many events.
-const EVENTS_QUEUED: u64 = 64;
+const EVENTS_QUEUED: u64 = 128;
 
 /// What one node knows of everybody's times.
 pub(super) struct Race {
@@ -58,13 +60,15 @@ impl Race {
         let (own, _) = self.entrants[self.me.index()].expect("a node knows its own times");
         let exceeds = |took: Span, limit: Span| took > limit / divisor;
         // A read may wait behind each of this node's lookups, while the others' disks are idle.
-        let usual_read = micros(self.usual(|delays| delays.read_us)) * (u64::from(own.lookups) + 1);
-        // Jobs' times scatter far more than the others.
+        let queue = (u64::from(own.lookups) + 1).max(TIMES_USUAL);
+        let usual_read = micros(self.usual(|delays| delays.read_us)) * queue;
+        // One long probe is seen by many ticks, so a single job, like a single read, is allowed more.
         let usual_job = millis(self.usual(|delays| delays.job_ms)) * TIMES_USUAL;
         let usual_event = micros(self.usual(|delays| delays.event_us));
         let usual_tick = millis(self.usual(|delays| delays.tick_ms));
-        if exceeds(micros(own.event_us), self.slow / 50 + usual_event * TIMES_USUAL)
-            || exceeds(millis(own.tick_ms), self.limit(4, usual_tick)) {
+        if exceeds(micros(own.event_us), self.slow / SLOW_OVER_EVENT + usual_event * TIMES_USUAL)
+            || exceeds(millis(own.tick_ms), self.limit(4, usual_tick))
+        {
             Some(Slowness::Processor)
         } else if exceeds(millis(own.sync_ms), self.sync_max())
             || exceeds(micros(own.read_us), self.limit(2, usual_read))
@@ -100,7 +104,11 @@ impl Race {
     }
 
     /// What each end of a link has measured, if they hear each other.
-    fn of_link<T: Copy>(&self, link: Link, kind: impl Fn(&Delays) -> &[T; NODES]) -> Option<[T; 2]> {
+    fn of_link<T: Copy>(
+        &self,
+        link: Link,
+        kind: impl Fn(&Delays) -> &[T; NODES],
+    ) -> Option<[T; 2]> {
         let as_seen = |by: NodeId, to: NodeId| {
             let (delays, hears) = self.entrants[by.index()].as_ref()?;
             hears.contains(to).then(|| kind(delays)[to.index()])
@@ -149,7 +157,7 @@ impl Race {
         let is_lossy = |link: &Link| {
             let ends = self.of_link(*link, |delays| &delays.lost_requests);
             let lost = ends.map_or(0, |[one, other]| u64::from(one.max(other)));
-            lost >= LOSSES_MAX && lost >= self.losses_max()
+            lost > LOSSES_MAX && lost > self.losses_max()
         };
         links_of(self.me).filter(is_lossy).count() >= 2
     }
@@ -177,7 +185,9 @@ impl Race {
         let misses = |by: NodeId, from: NodeId| {
             let entrant = self.entrants[by.index()].as_ref();
             entrant.is_some_and(|(times, hears)| {
-                times.missed_from.contains(from) || u64::from(times.losses[from.index()]) >= LOSSES_MAX || !hears.contains(from)
+                times.missed_from.contains(from)
+                    || u64::from(times.losses[from.index()]) >= LOSSES_MAX
+                    || !hears.contains(from)
             })
         };
         let bad_links = |node| {

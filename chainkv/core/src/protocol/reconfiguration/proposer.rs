@@ -168,6 +168,10 @@ impl Protocol {
         let epoch = Epoch { counter: highest.counter + 1, proposer: self.me.boot };
         info!(io.host, "proposing {epoch:?} because {reason}");
         self.seal_for(io, epoch, 0, now);
+        // Nobody is sealed until this node's disk has synced, and rivals should not begin meanwhile.
+        if self.health.syncs.latency(now) > Span::millis(self.settings.slow_ms) {
+            self.heartbeat(io);
+        }
     }
 
     fn seal_for(&mut self, io: &mut Io<'_>, epoch: Epoch, eras_begun: u32, now: Instant) {

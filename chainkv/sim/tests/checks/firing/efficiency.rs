@@ -53,7 +53,11 @@ fn efficiency_catches_reads_that_depend_on_retrying() {
             let is_first =
                 matches!(message, Message::Read { .. }) && self.0.insert(encoded(&message));
             // A gateway ignores this. With nothing in its place, the store would blame the tail's links.
-            Some(if is_first { Message::Registered { boot: BootId(0), session: 0 } } else { message })
+            Some(if is_first {
+                Message::Registered { boot: BootId(0), session: 0 }
+            } else {
+                message
+            })
         }
     }
     fires::<LosesFirstReads>(&idle(), "efficiency", "most reads are slow");
