@@ -26,9 +26,10 @@ fn the_head_dies_while_the_tail_is_being_replaced() {
         .wait("5s")
         .crash("tail")
         .when("seal.promised")
-        .crash("head")
+        // The head proposes the next chain, and has left its own by then.
+        .crash("proposer")
         .wait("10s")
-        .restart("head")
+        .restart("proposer")
         .restart("tail")
         .wait("5s");
     play(story.reaches("confirm.joined"));

@@ -16,6 +16,8 @@ fn write(lab: &mut Lab, keys: usize, letter: &str) {
 fn with_outdated_node() -> Lab {
     let mut lab = Lab::founded(1);
     write(&mut lab, KEYS, "a");
+    // A checkpoint that is under way would leave files for the next boot to remove, and so more room.
+    lab.wait(Span::millis(100));
     lab.kill(&[4]);
     lab.await_chain(&[0, 1, 2, 3]);
     write(&mut lab, 20, "b");

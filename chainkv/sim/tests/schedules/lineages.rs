@@ -420,6 +420,7 @@ fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
     let mut old_disks = vec![];
     for machine in 0..4 {
         lab.kill(&[machine]);
+        lab.await_chain(&Vec::from_iter(ALL.into_iter().filter(|&other| other != machine)));
         fill(&mut lab, 4);
         lab.start(&[machine]);
         lab.until(|lab| lab.field(machine, "rebuild_bytes").parse::<u64>().unwrap() > 1_000);

@@ -267,8 +267,8 @@ fn a_message_that_comes_late_takes_its_loss_back() {
         heartbeat(0, u16::MAX),
         heartbeat(3, 4),
         heartbeat(4, 9),
-        heartbeat(2, 9),
         heartbeat(1, 9),
+        heartbeat(2, 9),
     ];
     assert_eq!(counts, [0, 0, 1, 1, 0]);
 }

@@ -1,6 +1,6 @@
 //! Injected bugs that `efficiency` must catch.
 
-use super::{absence, fires, quiet, restarts, unloaded};
+use super::{absence, fires, quiet, restarts, unloaded, with};
 use crate::injected_bug::{Inbox, InjectedBug, encoded};
 use crate::plan;
 use chainkv_core::{BootId, Message, Status};
@@ -84,7 +84,9 @@ fn efficiency_catches_sound_members_that_are_left_out() {
             (!self.is_two || self.hears_four || !is_change).then_some(message)
         }
     }
-    fires::<IgnoresChainChanges>(&restarts(), "efficiency", "sound members are left out");
+    // Pings would end the chain before node 2 has missed node 4's heartbeats.
+    let plan = with(restarts(), &[("slow_ms", 1_000)]);
+    fires::<IgnoresChainChanges>(&plan, "efficiency", "sound members are left out");
 }
 
 #[test]
