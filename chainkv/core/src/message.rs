@@ -189,6 +189,8 @@ pub struct Status {
     pub slow: Option<Slowness>,
     /// Its chain's entries or renewals have lately stood still.
     pub is_late: bool,
+    /// They have stood still for so long that a node which may be the cause should leave.
+    pub has_stopped: bool,
     /// It has late work or doubts itself, so all nodes should time their probes.
     pub calls_race: bool,
     /// What it measures of itself, for its peers to compare theirs with.
@@ -208,7 +210,7 @@ layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, voted_series,
     blank, restored, has_data, forcing, route,
     hears, hears_on_time, healthy, proposing, caught_up, congested, slow,
-    is_late, calls_race, delays, busy_links, rates, copy_rate, damaged, clocks,
+    is_late, has_stopped, calls_race, delays, busy_links, rates, copy_rate, damaged, clocks,
 });
 
 impl Status {
@@ -232,7 +234,7 @@ pub struct Delays {
     pub read_us: u32,
     /// How many lookups that read may have waited behind.
     pub lookups: u32,
-    /// During a race, its latest empty job.
+    /// During a race, its latest empty job. If writes wait for a checkpoint that has no room, that one's age.
     pub job_ms: u32,
     /// During a race, its cheapest recent event.
     pub event_us: u32,

@@ -38,8 +38,6 @@ pub fn all() -> Vec<DeclaredBug> {
             "throttle everywhere": [STAYS_OUT], "disk_slow everywhere": [STAYS_OUT],
             "reorder everywhere": [STAYS_OUT], "repeated pauses": ["load keeps a node out after"];
             "pace.slows_writes"),
-        bug!("proposers-compete-on-slow-disks", "availability",
-            "disk_slow everywhere": [STAYS_OUT]; "proposal.overtaken"),
         bug!("merge-on-slow-disks-stops-service", "availability",
             "a failure, with disk_slow everywhere": [STOPS, LATE]; "merge.held_up_writes"),
     ]

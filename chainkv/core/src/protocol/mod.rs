@@ -288,7 +288,7 @@ impl Protocol {
         let has_late_read = self.has_read_older_than(late, now);
         let store = &mut self.store;
         let has_late_lookup = store.tick_lookups();
-        let has_late_step = store.step_began().is_some_and(|began| now.since(began) >= TICK);
+        let step_age = store.step_began().map_or(Span::ZERO, |began| now.since(began));
         let committed = store.committed();
         let has_started = self.membership.as_ref().is_some_and(|it| it.has_started_by(committed));
         let sample = Sample {
@@ -300,7 +300,8 @@ impl Protocol {
             last_chain: store.last_chain().into_iter().flat_map(|it| it.nodes()).collect(),
             is_voter: self.voted_in.is_some(),
             is_congested: store.is_congested(),
-            has_late_work: waited >= late || has_late_read || has_late_lookup || has_late_step,
+            has_late_work: waited >= late || has_late_read || has_late_lookup || step_age >= TICK,
+            roomless_for: if store.lacks_room() { step_age } else { Span::ZERO },
             lookups: store.lookups_under_way() as u32,
             link_usage: io.outbox.links.usage(),
             client_traffic: io.outbox.clients.tick(),
@@ -534,6 +535,7 @@ impl Protocol {
             damaged: self.store.damage.exists(),
             slow: health.slow(),
             is_late: health.is_late(now),
+            has_stopped: health.has_stopped,
             calls_race: health.calls_race,
             delays: health.delays(now),
             busy_links: health.peers.busy_links,

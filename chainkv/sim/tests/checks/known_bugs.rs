@@ -17,9 +17,8 @@ fn each_declared_bug_still_shows_and_reaches_its_probes() {
     let probes = catalog::<ChainKv>().probes;
     for bug in ChainKv::known_bugs() {
         let plan = Plan::from_json(&bug.plan).unwrap();
-        let lucks = if bug.name == "mute-sender-is-blamed-late" { LUCKS_IF_RARE } else { LUCKS };
         let mut runs =
-            (0..lucks).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
+            (0..LUCKS).map(|luck| run::<ChainKv>(&Plan { luck: Seed(luck), ..plan.clone() }));
         let shown = runs
             .find(|it| it.violation.iter().any(|it| bug.symptoms().any(|own| *own == it.symptom)));
         let shown = shown.unwrap_or_else(|| panic!("{} no longer shows", bug.name));

@@ -16,8 +16,6 @@ fn write(lab: &mut Lab, keys: usize, letter: &str) {
 fn with_outdated_node() -> Lab {
     let mut lab = Lab::founded(1);
     write(&mut lab, KEYS, "a");
-    // A checkpoint that is under way would leave files for the next boot to remove, and so more room.
-    lab.wait(Span::millis(100));
     lab.kill(&[4]);
     lab.await_chain(&[0, 1, 2, 3]);
     write(&mut lab, 20, "b");
@@ -91,6 +89,8 @@ fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     let mut lab = with_outdated_node();
     // Less than a manifest's header.
     lab.leave_bytes(4, 500);
+    // Or it might find more by trimming its log.
+    lab.settings.log_retain_bytes = 1 << 20;
     lab.start(&[4]);
     lab.until(|lab| !lab.exits().is_empty() && lab.is_up(4));
     assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "1"]);

@@ -85,6 +85,8 @@ pub(super) struct Sample {
     pub(super) is_congested: bool,
     /// Whether a client's request, a lookup or a step of a checkpoint has taken long.
     pub(super) has_late_work: bool,
+    /// For how long a checkpoint has been waiting for room.
+    pub(super) roomless_for: Span,
     /// The lookups under way.
     pub(super) lookups: u32,
     /// The peers whose links are full, and the bytes a second that each link carries.
@@ -120,6 +122,8 @@ pub(super) struct Health {
     /// When this node last saw its chain's own work stand still, and whether any node has lately.
     late_at: Option<Instant>,
     pub(super) is_chain_late: bool,
+    /// Whether it has seen that last for a second, or found the chain stalled.
+    pub(super) has_stopped: bool,
     sample: Sample,
     ticked_at: Instant,
     /// How late the last two ticks were.
@@ -171,6 +175,7 @@ impl Health {
             patience: Span::millis(settings.slow_ms),
             late_at: None,
             is_chain_late: false,
+            has_stopped: false,
             sample: Sample::default(),
             ticked_at: Instant(Span::ZERO),
             lateness: [Span::ZERO; 2],
@@ -216,8 +221,9 @@ impl Health {
 
     pub(super) fn left(&mut self, now: Instant) {
         // Another node may have been the first to notice. This one's report then keeps it out.
-        self.take_blame(self.is_chain_late, now);
+        self.take_blame(now);
         self.watched = None;
+        self.has_stopped = false;
     }
 
     /// How long this node has been in its chain.
@@ -244,13 +250,11 @@ impl Health {
         self.events.tick(self.is_racing);
         self.assess_self(now, elapsed);
         self.plan_probes(now);
-        let has_stopped =
-            self.watched.as_ref().is_some_and(|watched| watched.uncommitted_for >= STOP_MIN);
-        match self.verdict(now) {
-            _ if has_stopped => self.take_blame(true, now),
-            Some(Verdict::Stalled) => self.take_blame(true, now),
-            Some(Verdict::Evict(..)) => self.take_blame(false, now),
-            _ => {}
+        let verdict = self.verdict(now);
+        self.has_stopped = verdict == Some(Verdict::Stalled)
+            || self.watched.as_ref().is_some_and(|watched| watched.uncommitted_for >= STOP_MIN);
+        if matches!(verdict, Some(Verdict::Evict(..))) || self.has_chain_stopped(now) {
+            self.take_blame(now);
         }
         let peers = || self.peers.heard(now).map(|(_, peer)| peer);
         let is_led = self.is_healthy(now)
@@ -404,17 +408,26 @@ impl Health {
         self.race(now).lost_at(divisor).or_else(|| is_narrow().then_some(Slowness::Link))
     }
 
+    fn has_chain_stopped(&self, now: Instant) -> bool {
+        let Some(Watched { chain, .. }) = &self.watched else { return false };
+        self.has_stopped
+            || self
+                .peers
+                .heard(now)
+                .any(|(_, peer)| peer.has_stopped && peer.promised == chain.epoch)
+    }
+
     /// A chain that is in trouble cannot wait for the race to end. A proposer becomes the head, so a node
     /// whose links may be the cause declares itself slow at once, and leaves proposing to the others.
     ///
-    /// If the chain `has_stopped` at a single link, nothing shows yet which end is at fault, so both leave.
-    fn take_blame(&mut self, has_stopped: bool, now: Instant) {
+    /// If the chain has stopped at a single link, nothing shows yet which end is at fault, so both leave.
+    fn take_blame(&mut self, now: Instant) {
         let race = self.race(now);
         let may_be_either = |peer: NodeId| {
             race.lossy_peers(peer).iter().count() == 1
                 && self.can_do_without_all([self.me, peer].into_iter().collect(), now)
         };
-        let is_at_lossy_link = has_stopped
+        let is_at_lossy_link = self.has_chain_stopped(now)
             && (race.is_left_out_by_losses()
                 || race.lossy_peers(self.me).iter().any(may_be_either));
         if is_at_lossy_link || self.should_step_aside(now) {
@@ -459,11 +472,14 @@ impl Health {
         let chain = if self.is_chain_late { chain } else { [0; NODES] };
         // A probe that outlasts its race has nothing to be compared with.
         let raced = |probe: &Stopwatch| probe.latency(now) * u64::from(self.races_disk());
+        // An empty job needs no room. A full disk does no harm until it holds up writes.
+        let is_held_up = self.sample.is_congested || self.slow == Some(Slowness::Checkpoint);
+        let roomless_for = if is_held_up { self.sample.roomless_for } else { Span::ZERO };
         Delays {
             sync_ms: in_millis(self.syncs.latency(now)),
             read_us: in_micros(raced(&self.reads)),
             lookups: self.sample.lookups,
-            job_ms: in_millis(raced(&self.jobs)),
+            job_ms: in_millis(raced(&self.jobs).max(roomless_for)),
             event_us: in_micros(self.events.latency),
             tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
             round_trip_ms: in_millis(self.peers.round_trip(now)),
