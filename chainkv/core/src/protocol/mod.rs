@@ -272,7 +272,7 @@ impl Protocol {
             self.beat_at = now;
         }
         let is_urgent = Span::millis(self.settings.silence_ms) < SHORT_SILENCE
-            || self.health.is_chain_late
+            || (self.health.is_chain_late && self.health.has_time_to_spare())
             || self.health.tries_links
             || complaints(self) != before;
         if (is_due || is_urgent) && !buggify!(io.host, "heartbeat.skip") {

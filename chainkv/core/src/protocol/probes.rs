@@ -3,10 +3,10 @@
 use super::Protocol;
 use super::health::{Missed, is_in_doubt};
 use super::timeouts::TICK;
+use crate::Message;
 use crate::chain::NodeSet;
 use crate::io::{Io, Timer, info};
 use crate::job::{self, JobOutput};
-use crate::{BootId, Message};
 use reprise_host::{Instant, NodeId, Span, sometimes};
 
 impl Protocol {
@@ -23,7 +23,7 @@ impl Protocol {
 
     /// The gateway has sent a request.
     pub(crate) fn await_answer(&mut self, io: &mut Io<'_>) {
-        if !self.health.lookout.is_timer_set {
+        if !self.health.lookout.is_timer_set && self.health.has_time_to_spare() {
             self.set_lookout(io, self.health.patience);
         }
     }
@@ -36,6 +36,7 @@ impl Protocol {
     /// The gateway's oldest request, if it has any, has `waited` so long.
     pub(crate) fn lookout_timer(&mut self, io: &mut Io<'_>, waited: Option<Span>) {
         let now = io.host.now();
+        let waited = waited.filter(|_| self.health.has_time_to_spare());
         let watched = self.watched_members(now);
         let lookout = &mut self.health.lookout;
         (lookout.is_timer_set, lookout.is_hurried) = (false, false);
@@ -80,8 +81,10 @@ impl Protocol {
 
     pub(super) fn on_ping(&mut self, io: &mut Io<'_>, from: NodeId, heat: u64, missed: Missed) {
         let now = io.host.now();
-        let boot: BootId = self.me.boot;
-        io.send(from, Message::Pong { boot, heat, missed: self.health.lookout.missed });
+        io.send(
+            from,
+            Message::Pong { boot: self.me.boot, heat, missed: self.health.lookout.missed },
+        );
         self.health.lookout.report(from, missed, None);
         if !self.health.lookout.is_hurried && is_in_doubt(missed, self.watched_members(now)) {
             self.health.lookout.abandon_heat();

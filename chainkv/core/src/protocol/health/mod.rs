@@ -289,10 +289,13 @@ impl Health {
         self.patience = Span::millis(self.settings.slow_ms) + usual_write;
     }
 
-    /// On a slow processor, probes of the disk would only time the queue of events, and lengthen it.
+    /// On a slow processor, more probes and heartbeats would only time the queue of events, and lengthen it.
+    pub(super) fn has_time_to_spare(&self) -> bool {
+        self.events.latency <= Span::millis(self.settings.slow_ms) / SLOW_OVER_EVENT
+    }
+
     pub(super) fn races_disk(&self) -> bool {
-        self.is_racing
-            && self.events.latency <= Span::millis(self.settings.slow_ms) / SLOW_OVER_EVENT
+        self.is_racing && self.has_time_to_spare()
     }
 
     /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
