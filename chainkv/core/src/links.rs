@@ -155,8 +155,10 @@ impl Links {
     }
 
     /// The peers whose links have been full for a second, and what each link carried in that time.
-    pub(crate) fn usage(&self) -> (NodeSet, [u32; NODES]) {
-        let is_full = |to: &NodeId| (self.0[to.index()].backlogs << 2).count_ones() >= FULL_TICKS;
+    /// A link can set the pace with hardly any backlog, so while `work_is_late` any backlog counts.
+    pub(crate) fn usage(&self, work_is_late: bool) -> (NodeSet, [u32; NODES]) {
+        let ticks_min = if work_is_late { 1 } else { FULL_TICKS };
+        let is_full = |to: &NodeId| (self.0[to.index()].backlogs << 2).count_ones() >= ticks_min;
         let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
         (all_nodes().filter(is_full).collect(), carried)
     }

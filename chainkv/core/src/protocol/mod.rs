@@ -303,7 +303,7 @@ impl Protocol {
             has_late_work: waited >= late || has_late_read || has_late_lookup || step_age >= TICK,
             roomless_for: if store.lacks_room() { step_age } else { Span::ZERO },
             lookups: store.lookups_under_way() as u32,
-            link_usage: io.outbox.links.usage(),
+            link_usage: io.outbox.links.usage(self.health.is_racing),
             client_traffic: io.outbox.clients.tick(),
             draining_links: io.outbox.links.draining(),
             is_proposing: self.reconfiguration.is_proposing(),

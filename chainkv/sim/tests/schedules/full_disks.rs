@@ -87,10 +87,15 @@ fn it_does_so_though_all_peers_have_restarted_since_they_trimmed_its_last_entry(
 #[test]
 fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     let mut lab = with_outdated_node();
+    // It first trims what it can of its log, which might otherwise make room just in time.
+    lab.split(&[&[0, 1, 2, 3]]);
+    lab.leave_bytes(4, 500);
+    lab.start(&[4]);
+    lab.wait(Span::secs(2));
+    lab.kill(&[4]);
+    lab.split(&[&ALL]);
     // Less than a manifest's header.
     lab.leave_bytes(4, 500);
-    // Or it might find more by trimming its log.
-    lab.settings.log_retain_bytes = 1 << 20;
     lab.start(&[4]);
     lab.until(|lab| !lab.exits().is_empty() && lab.is_up(4));
     assert_eq!([lab.field(4, "last_index"), lab.field(4, "blank")], ["0", "1"]);

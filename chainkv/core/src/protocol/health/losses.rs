@@ -23,6 +23,8 @@ struct Inbound {
     counted: Option<(BootId, Instant)>,
     tallies: [Tally; Traffic::KINDS],
     is_overdue: bool,
+    /// Whether its messages have ever been seen to overtake each other, so that one high may be chance.
+    reorders: bool,
 }
 
 #[derive(Default)]
@@ -58,6 +60,8 @@ impl Losses {
         link.is_overdue = false;
         for (tally, sent) in link.tallies.iter_mut().zip(sent) {
             let missing = sent.wrapping_sub(tally.received);
+            link.reorders |=
+                before.is_some() && missing.wrapping_sub(tally.missing).cast_signed() < 0;
             match before {
                 Some((_, since)) => tally.update(missing, since, now),
                 None => *tally = Tally { received: tally.received, missing, ..Tally::default() },
@@ -86,7 +90,10 @@ impl Losses {
             // A heartbeat may well overtake other messages, but not the heartbeat before it.
             let count = match traffic {
                 Traffic::Heartbeats => tally.highs.len() + usize::from(link.is_overdue),
-                _ => tally.highs.len().saturating_sub(tally.is_new_high.into()),
+                _ => tally
+                    .highs
+                    .len()
+                    .saturating_sub(usize::from(tally.is_new_high) + usize::from(link.reorders)),
             };
             count.try_into().unwrap_or(u8::MAX)
         })

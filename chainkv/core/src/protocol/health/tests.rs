@@ -270,5 +270,5 @@ fn a_message_that_comes_late_takes_its_loss_back() {
         heartbeat(1, 9),
         heartbeat(2, 9),
     ];
-    assert_eq!(counts, [0, 0, 1, 1, 0]);
+    assert_eq!(counts, [0, 0, 1, 0, 0]);
 }
