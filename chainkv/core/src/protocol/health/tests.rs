@@ -263,12 +263,12 @@ fn a_message_that_comes_late_takes_its_loss_back() {
         losses.of(Traffic::Chain)[VICTIM.index()]
     };
     // The counts wrap, and what was missing at first is of no account.
-    let counts = [
-        heartbeat(0, u16::MAX),
-        heartbeat(3, 4),
-        heartbeat(4, 9),
-        heartbeat(1, 9),
-        heartbeat(2, 9),
-    ];
-    assert_eq!(counts, [0, 0, 1, 0, 0]);
+    assert_eq!(heartbeat(0, u16::MAX), 0);
+    // A loss counts from the next heartbeat on.
+    assert_eq!(
+        [heartbeat(3, 4), heartbeat(4, 9), heartbeat(0, 10), heartbeat(0, 10)],
+        [0, 1, 2, 3]
+    );
+    // One comes after all. That takes its loss back, and makes another doubtful.
+    assert_eq!([heartbeat(1, 10), heartbeat(3, 10)], [1, 0]);
 }
