@@ -4,18 +4,21 @@ use super::shrink::{add_plan, write_plan};
 use crate::build_choice::BuildChoice;
 use crate::evidence::AllEvidence;
 use crate::farm::{ALL_CORES, Farm, FarmChoice};
+use crate::kept_runs::{Keeping, KeptRuns};
 use crate::show::{self, Table, counted, grouped, note, quoted};
 use crate::subject::{Named, SubjectChoice, build_of_plan, own_build};
 use crate::triage::Effort;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, bail};
 use console::style;
-use reprise_campaign::recheck::{Conclusion, FixCheck, PlanSource, RecordedPlans, nondeterminism};
+use reprise_campaign::recheck::{
+    AcceptedFix, Conclusion, FixCheck, PlanSource, RecordedPlans, nondeterminism,
+};
 use reprise_campaign::{Finding, StoredFinding};
 use reprise_driver::runner::{Build, BuildId, Input, Runner};
 use reprise_driver::triage::{
-    BuildOracle, Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source,
-    Tally, TriageError, Verdict, Verification, harden,
+    Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source, Tally,
+    TriageError, Verdict, Verification, harden,
 };
 use reprise_plan::{Failure, FailureKind, Plan};
 use serde_json::{Value, json};
@@ -43,6 +46,11 @@ pub struct Args {
     /// finding's recorded failures are all run [default: 1024 to 2048]
     #[arg(long, value_name = "N")]
     seeds: Option<usize>,
+    /// Vouch that the check which failed is as strict as it was, although your edit changes its source
+    // Off because a looser check passes every run just as a fix does. Use it once you have read what
+    // `verify` names as changed. See journal/changed-checks.md.
+    #[arg(long)]
+    trust_check: bool,
     /// If it is fixed, keep a hardened plan in this file or directory, as a regression
     #[arg(long, value_name = "PATH")]
     save: Option<PathBuf>,
@@ -93,11 +101,15 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let borrow = |farm: &Farm| farm.borrow(&after, before.as_ref(), args.effort.jobs, ALL_CORES);
     let loan = farm.as_ref().and_then(borrow);
     let triage = args.effort.begin("Verifying", named.to_string()).borrowing(loan);
-    let oracle = |build: &Build| -> Result<BuildOracle> {
+    let kept_in = state.directory().join("verify").join(format!("{name}.runs"));
+    let kept = KeptRuns::open(kept_in, triage.remark.clone())?;
+    let oracle = |build: &Build, is_new| -> Result<Keeping<'_>> {
         let oracle = triage.oracle(build)?;
-        Ok(if was_nondeterministic { oracle.running_twice() } else { oracle })
+        let oracle = if was_nondeterministic { oracle.running_twice() } else { oracle };
+        Ok(kept.keeping((build, oracle), is_new, !was_nondeterministic))
     };
-    let (old, new) = (before.as_ref().map(oracle).transpose()?, oracle(&after)?);
+    let old = before.as_ref().map(|build| oracle(build, false)).transpose()?;
+    let new = oracle(&after, true)?;
     let old = old.as_ref().map(|oracle| oracle as &dyn Oracle);
     let system = match (&stored, old) {
         (Some(seen), _) => Some(cx.state()?.campaign(seen.campaign)?.catalog.system),
@@ -127,6 +139,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         shown_after,
         has_unread_records: evidence.farm_error.is_some()
             || !(cx.bisect || evidence.uncopied.is_empty()),
+        is_check_trusted: args.trust_check,
         variations: args.variations,
         fresh_seeds: fresh_seeds(plan, args.seeds.unwrap_or(SEEDS - total.min(SEEDS / 2))),
     };
@@ -149,17 +162,22 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         concluded.with_context(|| named.to_string())?;
     unread.map_or(Ok(()), Err)?;
     let runs_on_farm = triage.runs_on_farm();
+    let (runs_made, _) = triage.used();
     drop(triage);
     if let Some(error) = fresh_error {
         note(format_args!("note: no more fresh seeds were tried: {error}"));
     }
 
     // A good commit of a bisection comes before the bug, and is no fix.
-    if let Some(stored) = stored.as_ref().filter(|_| seen.verdict == Verdict::Fixed && !cx.bisect) {
-        let others = Vec::from_iter(seen.others.values().map(|it| it.plan.clone()));
-        let mut covered = evidence.covered();
-        covered.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
-        state.close_finding(&stored.finding.id, after.id(), &covered, &others)?;
+    if let Some(id) = stored.as_ref().map(|stored| &stored.finding.id).filter(|_| !cx.bisect) {
+        if seen.verdict == Verdict::Fixed {
+            let others = Vec::from_iter(seen.others.values().map(|other| other.plan.clone()));
+            let mut fix = AcceptedFix { build: after.id().clone(), passes: evidence.all() };
+            fix.passes.0.retain(|name, _| left_out == 0 || !foreign.contains(name));
+            state.accept_fix(id, &fix, &others, &|id| cx.earlier_build(id))?;
+        } else if seen.counterexample.is_some() {
+            state.reject_fix(id, after.id())?;
+        }
     }
     let gap = is_incomplete.then(|| describe_gap(not_rerun, &evidence));
     let mut answer = answer(&named, before.as_ref(), &after, &seen, gap);
@@ -175,14 +193,13 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             answer.exit = Exit::Inconclusive;
         }
     }
-    // A check often comes with the code that breaks it.
-    if cx.bisect && seen.lacks_only_a_check() {
-        answer.exit = Exit::Clean;
+    if cx.bisect && (seen.unchecked_property.is_some() || seen.changed_check.is_some()) {
         answer.text += &show::paragraph(
-            "It cannot have this failure, so the bisection counts it as good. If the first bad \
-             commit only adds the check, the cause is older.",
+            "This commit may have the bug without showing it, so the bisection skips it. If git ends \
+             with a list of skipped commits, the bug came at or before the first bad one.",
         );
     }
+    answer.json["runs_made"] = runs_made.into();
     answer.json["runs_on_farm"] = runs_on_farm.into();
     answer.json["failures_not_rerun"] = (not_rerun + left_out).into();
     if left_out > 0 {
@@ -216,6 +233,9 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
         }));
     }
     answer.json["other_failures"] = others.into();
+    if !seen.was_stopped {
+        kept.discard();
+    }
     Ok(answer)
 }
 
@@ -287,6 +307,8 @@ fn answer(
         "runs": seen.after.variations + 1 + seen.stretched + seen.seeds,
         "stretched_variations": seen.stretched,
         "seeds": seen.seeds,
+        "comparison": seen.before.as_ref().map(|_| seen.counts),
+        "changed_check": seen.changed_check,
         "violation": seen.counterexample.as_ref().map(|it| &it.failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
     });
@@ -302,7 +324,11 @@ fn answer(
             show::percent(tally.failed as f64 / tally.variations.max(1) as f64),
         ]);
     }
-    let text = format!("{}\n{table}\n{}", style(named).bold(), conclusion(seen, gap));
+    let counts = match seen.before {
+        Some(_) => show::paragraph(&format!("Compared: {}.", seen.counts)),
+        None => String::new(),
+    };
+    let text = format!("{}\n{table}{counts}\n{}", style(named).bold(), conclusion(seen, gap));
     let exit = match seen.verdict {
         Verdict::Fixed => Exit::Clean,
         Verdict::NotFixed => Exit::for_failures(seen.counterexample.iter().map(|it| &it.failure)),
@@ -397,8 +423,19 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
             "Nothing fails, but this build no longer checks {property}. Verify the fix apart \
              from the edit that removes or renames that."
         ),
+        (None, _) if let Some(part) = &seen.changed_check => format!(
+            "Nothing fails, but the edit changes {part}, which is part of the check that failed. \
+             Verify the fix apart from that change, or give --trust-check if the check is as strict \
+             as it was."
+        ),
+        (None, _) if seen.unswept > 0 => format!(
+            "Nothing fails, but the plan's faults wait for a number of calls, and the edit may have \
+             moved the bug to any of {} others. That is too many to try, so verify a shorter plan.",
+            grouped(seen.unswept as u64)
+        ),
         (None, _) if seen.was_stopped => {
-            "Nothing fails so far, but the budget is spent. Give a larger --budget, or none.".into()
+            "Nothing fails so far, but the budget is spent. Run the same command again to go on."
+                .into()
         }
         (None, _) if let Some(gap) = gap => gap,
         (None, Some(before)) if seen.verdict == Verdict::Fixed => format!(

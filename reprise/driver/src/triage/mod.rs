@@ -5,6 +5,7 @@
 //! - [`shrink`] reduces a failing plan to the few faults that matter.
 //! - [`analyse`] does that, and finds [`Variations`] by which a later build is tested for the bug.
 //! - [`varied_sample`] picks the failures of a finding that are most likely to be another bug's.
+//! - [`compare`] runs the same plans on two builds, and counts their failures.
 //! - [`verify`] runs variations of a plan on the builds before and after a fix, and then
 //!   tries longer faults and whole seeds.
 //! - [`Change`] does the same on a change and its base, to tell which of them has a bug.
@@ -16,6 +17,7 @@
 
 mod allowance;
 mod analyse;
+mod compare;
 mod declared;
 mod difference;
 mod failed_run;
@@ -26,6 +28,7 @@ mod harden;
 mod known_bug;
 mod oracle;
 mod parallel;
+mod precedent;
 mod sample;
 mod shrink;
 mod signature;
@@ -37,6 +40,7 @@ mod wording;
 
 pub use allowance::Allowance;
 pub use analyse::{ShrunkFailure, analyse};
+pub use compare::{Comparison, Counts, Pair, compare};
 pub use declared::Standing;
 pub use difference::Difference;
 pub use failed_run::{FailureType, probes};
@@ -46,11 +50,13 @@ pub use harden::{Hardened, harden, run_lucks, try_lucks, with_luck};
 pub use known_bug::{KnownBug, Likeness, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
 pub use parallel::{Batch, RunMode};
+pub use precedent::as_precedent;
 pub use sample::{SAMPLE_MAX, varied_sample};
 pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
 pub use vary::vary;
+pub use verify::changed_check::changed_check;
 pub use verify::deleted_check::deleted_check;
 pub use verify::origin::{Attribution, BugOrigin, Change, Doubt};
 pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};

@@ -88,9 +88,11 @@ impl Submission {
 
     /// Halves the samples of its rechecks until they fit in a request, or are empty.
     pub fn shorten_samples(&mut self) {
-        let has_any = |it: &RecheckTask| it.gone_on.is_none() && !it.sample.is_empty();
-        while self.check_size_of_rechecks().is_err() && self.rechecks.iter().any(has_any) {
-            self.rechecks.iter_mut().filter(|it| has_any(it)).for_each(RecheckTask::halve_sample);
+        while self.check_size_of_rechecks().is_err() {
+            let halved = self.rechecks.iter_mut().map(RecheckTask::halve_sample);
+            if halved.filter(|&is_smaller| is_smaller).count() == 0 {
+                break;
+            }
         }
     }
 
@@ -321,6 +323,8 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     let times = [totals.cpu, totals.elapsed, slowest];
     require(times.iter().all(|&time| time <= TIME_MAX), "a piece may cover a week")?;
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
+    within(2 << 20, "a tally's gaps", &totals.gaps)?;
+    within(64 << 10, "a tally's specialists", &totals.specialists)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());

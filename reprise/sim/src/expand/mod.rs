@@ -11,7 +11,9 @@ mod mutate;
 mod schedule;
 
 pub(crate) use actions::later_call;
-pub(crate) use mutate::{Moment, Mutator, READ_BACK_KEYS_MAX, is_event, reaction_time};
+pub(crate) use mutate::{
+    Moment, Mutator, Nodes, READ_BACK_KEYS_MAX, Standing, Stepper, is_event, reaction_time,
+};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
@@ -48,6 +50,7 @@ impl Expansion<'_> {
             luck: self.seed,
             luck_changes: Vec::new(),
             script: None,
+            beyond_budget: false,
             starts_at: Span::ZERO,
             calm_at: self.rules.duration,
             calm_for: self.rules.calm,
