@@ -65,7 +65,7 @@ Throughput was under 80% for 2 s, and the node rejoined 5 s after the limit was 
 
 ## The rules in detail
 
-These were [moved here from the manual](a-shorter-manual.md).
+These were [moved here from the manual](a-shorter-manual.md). [The race](one-race-for-health.md) has since replaced the table, and the rules of `blame.rs` and `gaps.rs`.
 
 ### Health (`protocol/health/`, `timeouts.rs`)
 

@@ -114,7 +114,7 @@ settings! {
     /// How long a chain may go without committing what it holds.
     stall_ms = 2_000, 750, 20_000;
     /// A node is left out of the chain while its syncs take this much longer than four times the
-    /// usual node's, or its round trips twice this much longer.
+    /// usual node's. Other times have multiples of it, and it is the length of a heat of pings.
     slow_ms = 25, 5, 60_000;
     /// The most entries that a node may lack and still be put in a new chain.
     join_lag_entries = 256, 0, 1_000_000;

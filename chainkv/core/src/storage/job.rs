@@ -12,6 +12,7 @@ use core::any::Any;
 use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
 /// The result of a background job or an IO task.
+#[expect(clippy::large_enum_variant, reason = "each output is boxed once, and never stored")]
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),

@@ -21,12 +21,12 @@ fn acknowledged_writes_outlast_a_power_cut_of_the_whole_cluster() {
 }
 
 #[test]
-fn the_head_dies_while_the_tail_is_being_replaced() {
+fn the_proposer_dies_while_the_tail_is_being_replaced() {
     let story = Story::new()
         .wait("5s")
         .crash("tail")
         .when("seal.promised")
-        // The head proposes the next chain, and has left its own by then.
+        // That is the head as a rule, which has left its chain by then.
         .crash("proposer")
         .wait("10s")
         .restart("proposer")

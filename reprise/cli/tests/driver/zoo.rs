@@ -48,9 +48,7 @@ mod slow {
     use std::path::Path;
     use std::process::Command;
 
-    /// A known issue.
     #[test]
-    #[should_panic(expected = "a hunt would take it for a declared bug")]
     fn no_declaration_excuses_a_slow_link_that_stays_if_its_delay_is_erratic() {
         let (workdir, root) = (Workdir::new(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
         for (from, to) in [("patch", "bug.patch"), ("erratic.json", "bug.plan.json")] {
