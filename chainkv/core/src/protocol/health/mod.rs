@@ -2,8 +2,8 @@
 //! the chain comes out. A wrong verdict costs availability, but never safety.
 //!
 //! A new chain helps only if it can leave out the cause. `race` decides whether a node is far slower than
-//! the best three, and `lookout` whether one has stopped altogether. This file says for how long that must
-//! hold, and when a chain has stalled for no known cause.
+//! the best three, and `lookout` whether one has stopped altogether. This file turns that into a verdict, and
+//! says when a chain has stalled for no known cause.
 
 mod blind_spots;
 mod capacity;
@@ -13,35 +13,25 @@ mod losses;
 mod meters;
 mod peers;
 mod race;
+mod standing;
 #[cfg(test)]
 mod tests;
+mod timing;
 
 pub(super) use capacity::TIMES_WIDER;
 pub(super) use lookout::{Missed, is_in_doubt};
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{
-    LATENESS_MEMORY, OUTAGE_MIN, PROBATION, PROBATION_MAX, RELAPSE, SLOW_FOR_MIN, START_STALL_MIN,
-    STOP_MIN, TICK,
-};
-use crate::chain::{MAJORITY, NodeSet, all_nodes};
-use crate::links::Traffic;
-use crate::{Chain, Delays, Member, NODES, Settings, Slowness, Status};
+use super::timeouts::{LATENESS_MEMORY, OUTAGE_MIN, PROBATION, START_STALL_MIN, STOP_MIN, TICK};
+use crate::chain::{MAJORITY, NodeSet};
+use crate::{Chain, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
 use capacity::Capacity;
 use distrust::Distrust;
 use lookout::Lookout;
 use losses::Losses;
 use meters::{EventMeter, Stopwatch, SyncMeter};
-use race::{Race, SLOW_OVER_EVENT, millis};
 use reprise_host::{Instant, NodeId, Span};
-
-/// A probe makes this many reads for each lookup of a node whose reads are late.
-const READS_PER_LOOKUP: u32 = 4;
-const READS_MAX: u32 = 128;
-/// An answer may wait for the sync under way and then for its own, and a sync that begins a new log
-/// file is really two.
-const SYNCS_PER_ANSWER: u64 = 4;
 
 /// A member's assessment of its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -269,44 +259,6 @@ impl Health {
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
     }
 
-    /// Decides what is to be timed until the next tick.
-    fn plan_probes(&mut self, now: Instant) {
-        self.calls_race = self.sample.has_late_work || self.score > Span::ZERO;
-        self.is_racing = self.calls_race || self.peers.heard(now).any(|(_, peer)| peer.calls_race);
-        if !self.races_disk() {
-            self.reads.forget();
-            self.jobs.forget();
-        }
-        if self.score > Span::ZERO {
-            self.reads.hurry();
-            self.jobs.hurry();
-        }
-        let race = self.race(now);
-        self.tries_links = race.has_losses();
-        self.syncs.tick(race.sync_max(), self.score > Span::ZERO);
-        let usual_write = millis(race.usual(|delays| delays.sync_ms))
-            + millis(race.usual(|delays| delays.round_trip_ms)) * 3;
-        self.patience = Span::millis(self.settings.slow_ms) + usual_write;
-    }
-
-    /// On a slow processor, more probes and heartbeats would only time the queue of events, and lengthen it.
-    pub(super) fn has_time_to_spare(&self) -> bool {
-        self.events.latency <= Span::millis(self.settings.slow_ms) / SLOW_OVER_EVENT
-    }
-
-    pub(super) fn races_disk(&self) -> bool {
-        self.is_racing && self.has_time_to_spare()
-    }
-
-    /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
-    /// behind its lookups, this node is timed at as much work.
-    pub(super) fn reads_to_time(&self, now: Instant) -> u32 {
-        let peers = self.peers.heard(now).map(|(_, peer)| peer.delays);
-        let late = peers.filter(|delays| u64::from(delays.read_us) > self.settings.slow_ms * 1_000);
-        let lookups = late.map(|delays| delays.lookups).max().unwrap_or(0);
-        lookups.saturating_mul(READS_PER_LOOKUP).clamp(1, READS_MAX)
-    }
-
     /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
     fn watch_lateness(&mut self, before: &Sample, elapsed: Span, now: Instant) {
         let limit = self.outage_limit();
@@ -362,55 +314,6 @@ impl Health {
         self.capacity.is_crossing(self.me, (from, to), &self.peers, now)
     }
 
-    fn assess_self(&mut self, now: Instant, elapsed: Span) {
-        if self.slow == Some(Slowness::Stopping) {
-            return;
-        }
-        let stall = Span::millis(self.settings.stall_ms);
-        let cause = self.slowness_now(now);
-        let score = match cause {
-            None => self.score.saturating_sub(elapsed),
-            // On probation, being slow a third of the time is enough to stay out.
-            Some(_) if self.slow.is_some() => self.score + elapsed * 2,
-            Some(_) => self.score + elapsed,
-        };
-        self.score = score;
-        let is_unsure = cause == Some(Slowness::Disk)
-            && self.syncs.may_be_unlucky(now)
-            && self.reads.latency(now) < Span::millis(self.settings.slow_ms);
-        let slow_for = stall.max(if is_unsure { SLOW_FOR_MIN * 2 } else { SLOW_FOR_MIN });
-        if self.slow.is_some() {
-            self.score = score.min(self.probation);
-            self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
-            self.recovered_at = Some(now);
-        } else if score >= slow_for && cause.is_some() {
-            self.become_slow(now, cause);
-        }
-    }
-
-    fn become_slow(&mut self, now: Instant, cause: Option<Slowness>) {
-        if self.slow.is_none() {
-            // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
-            let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
-                && !self.race(now).has_most_bad_links(self.peers.seem_up(now));
-            self.probation = match (is_relapse, &self.watched) {
-                (false, _) => PROBATION,
-                (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
-                (true, None) => self.probation,
-            };
-            (self.slow, self.score) = (cause, self.probation);
-        }
-    }
-
-    /// What is slow about this node at this moment. A node that has been found slow must get down
-    /// to half of the limit, so that one right at the limit does not go in and out.
-    fn slowness_now(&self, now: Instant) -> Option<Slowness> {
-        let divisor = if self.slow.is_some() { 2 } else { 1 };
-        let is_narrow =
-            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now);
-        self.race(now).lost_at(divisor).or_else(|| is_narrow().then_some(Slowness::Link))
-    }
-
     fn has_chain_stopped(&self, now: Instant) -> bool {
         let Some(Watched { chain, .. }) = &self.watched else { return false };
         self.has_stopped
@@ -420,39 +323,6 @@ impl Health {
                 .any(|(_, peer)| peer.has_stopped && peer.promised == chain.epoch)
     }
 
-    /// A chain that is in trouble cannot wait for the race to end. A proposer becomes the head, so a node
-    /// whose links may be the cause declares itself slow at once, and leaves proposing to the others.
-    ///
-    /// If the chain has stopped at a single link, nothing shows yet which end is at fault, so both leave.
-    fn take_blame(&mut self, now: Instant) {
-        let race = self.race(now);
-        let may_be_either = |peer: NodeId| {
-            race.lossy_peers(peer).iter().count() == 1
-                && self.can_do_without_all([self.me, peer].into_iter().collect(), now)
-        };
-        let is_at_lossy_link = self.has_chain_stopped(now)
-            && (race.is_left_out_by_losses()
-                || race.lossy_peers(self.me).iter().any(may_be_either));
-        if is_at_lossy_link || self.should_step_aside(now) {
-            self.become_slow(now, Some(Slowness::Link));
-        }
-    }
-
-    /// Whether this node's links are the ones that lose messages. What it holds against its peers is
-    /// then its own fault.
-    pub(super) fn should_step_aside(&self, now: Instant) -> bool {
-        self.race(now).has_most_bad_links(self.peers.seem_up(now)) && self.others_may_do_better(now)
-    }
-
-    /// Whether three other voters seem to be up, and not slow.
-    pub(super) fn others_may_do_better(&self, now: Instant) -> bool {
-        let is_fit = |&node: &NodeId| {
-            let latest = self.peers.latest(node);
-            latest.is_some_and(|(peer, _)| peer.voted_in.is_some() && peer.slow.is_none())
-        };
-        self.peers.seem_up(now).iter().filter(is_fit).count() >= MAJORITY
-    }
-
     fn outage_limit(&self) -> Span {
         OUTAGE_MIN.max(Span::millis(self.settings.stall_ms.max(self.settings.silence_ms)))
     }
@@ -460,100 +330,6 @@ impl Health {
     /// Whether all have left it to others for too long to form a chain.
     pub(super) fn is_unled(&self) -> bool {
         self.unled_for >= self.outage_limit()
-    }
-
-    fn race(&self, now: Instant) -> Race {
-        let slow = Span::millis(self.settings.slow_ms);
-        Race::new((self.me, self.delays(now)), &self.peers, self.sample.last_chain, slow, now)
-    }
-
-    /// This node's own times.
-    pub(super) fn delays(&self, now: Instant) -> Delays {
-        let [heartbeats, probes, chain] =
-            [Traffic::Heartbeats, Traffic::Probes, Traffic::Chain].map(|kind| self.losses.of(kind));
-        // Only some links carry the chain's messages, so their losses count only while they do harm.
-        let chain = if self.is_chain_late { chain } else { [0; NODES] };
-        // A probe that outlasts its race has nothing to be compared with.
-        let raced = |probe: &Stopwatch| probe.latency(now) * u64::from(self.races_disk());
-        // An empty job needs no room. A full disk does no harm until it holds up writes.
-        let is_held_up = self.sample.is_congested || self.slow == Some(Slowness::Checkpoint);
-        let roomless_for = if is_held_up { self.sample.roomless_for } else { Span::ZERO };
-        Delays {
-            sync_ms: in_millis(self.syncs.latency(now)),
-            read_us: in_micros(raced(&self.reads)),
-            lookups: self.sample.lookups,
-            job_ms: in_millis(raced(&self.jobs).max(roomless_for)),
-            event_us: in_micros(self.events.latency),
-            tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
-            round_trip_ms: in_millis(self.peers.round_trip(now)),
-            links_ms: self.peers.round_trips(now).map(in_millis),
-            losses: core::array::from_fn(|peer| {
-                heartbeats[peer].max(probes[peer]).max(chain[peer])
-            }),
-            missed_from: all_nodes().filter(|peer| heartbeats[peer.index()] > 0).collect(),
-            lost_requests: self.losses.of(Traffic::Requests),
-        }
-    }
-
-    /// This node did not get what it needed from the others, as their proposer.
-    pub(super) fn doubt_own_links(&mut self) {
-        if self.slow.is_none() {
-            (self.slow, self.score) = (Some(Slowness::Link), PROBATION);
-        }
-    }
-
-    /// Has this node left out of every chain from now on.
-    pub(super) fn begin_stop(&mut self) {
-        (self.slow, self.score) = (Some(Slowness::Stopping), self.probation);
-    }
-
-    /// Has it left out for a while, because its data is damaged.
-    pub(super) fn doubt_own_disk(&mut self) {
-        self.slow.get_or_insert(Slowness::Disk);
-        self.score = self.probation;
-    }
-
-    /// Why no chain should have this node.
-    pub(super) fn slow(&self) -> Option<Slowness> {
-        self.slow
-    }
-
-    /// Whether this node's disk is keeping up with the others'.
-    pub(super) fn syncs_in_time(&self, now: Instant) -> bool {
-        self.syncs.latency(now) <= self.race(now).sync_max()
-    }
-
-    /// Whether this node is slow, or may be about to be found so.
-    pub(super) fn is_suspect(&self, now: Instant) -> bool {
-        self.score > Span::ZERO || self.slowness_now(now).is_some() || self.should_step_aside(now)
-    }
-
-    /// Whether an idle disk should be made to sync, since a judgement depends on how long that
-    /// takes.
-    pub(super) fn wants_sync(&self, now: Instant) -> bool {
-        let mut peers = self.peers.heard(now).filter(|(_, peer)| peer.slow.is_none());
-        let floor = Span::millis(self.settings.slow_ms);
-        let stands_out = |took| took > floor && took > self.race(now).sync_max();
-        let is_being_assessed = self.score > Span::ZERO && self.slow.is_none();
-        // Timeouts grow with the latest sync time, so an old slow sync must be replaced by a new
-        // measurement.
-        let is_in_doubt = self.score > Span::ZERO
-            || self.syncs.latency(now) > TICK
-            || peers.any(|(_, peer)| stands_out(millis(peer.delays.sync_ms)));
-        is_being_assessed || (is_in_doubt && self.syncs.is_stale())
-    }
-
-    /// How long the disks and links of these nodes may hold up an answer. A disk that is far slower
-    /// than most is not waited for, since a chain could do without it.
-    pub(super) fn answer_time(&self, now: Instant, is_awaited: impl Fn(NodeId) -> bool) -> Span {
-        let race = self.race(now);
-        let sync_max = race.sync_max();
-        let syncs = race.times().filter(|&(node, _)| is_awaited(node));
-        let slowest =
-            syncs.map(|(_, it)| millis(it.sync_ms)).filter(|&took| took <= sync_max).max();
-        slowest.unwrap_or(Span::ZERO) * SYNCS_PER_ANSWER
-            + millis(race.usual(|delays| delays.round_trip_ms)) * 2
-            + self.peers.queueing(now, is_awaited)
     }
 
     /// Whether three voters, none of them slow, are ready to form a chain without `node`.
@@ -638,12 +414,4 @@ impl Health {
             _ => Verdict::Healthy,
         })
     }
-}
-
-fn in_micros(span: Span) -> u32 {
-    span.as_micros().try_into().unwrap_or(u32::MAX)
-}
-
-fn in_millis(span: Span) -> u32 {
-    (span.as_micros() / 1_000).try_into().unwrap_or(u32::MAX)
 }
