@@ -1,0 +1,54 @@
+# One race for health
+
+## The problem
+The store found a dead member by 1.25 s of missed heartbeats, and then waited for a lease that protected nothing unless the tail was `never_frozen`. So each failure stopped service for 1.0 to 1.6 s.
+
+It found a slow member by [a rule for each case](judging-health.md), most of which timed clients' work. That work is unevenly shared, so each rule needed an excuse for load, and then a clock to end the excuse.
+Nine of fourteen declared bugs came from that. One, `erratic-link-stays`, was marked only by "replies are late", so it also excused new bugs.
+
+## The design
+| Part | What it does | What it replaced |
+|---|---|---|
+| Pings (`lookout.rs`) | Finds a member that has stopped, while clients wait | Nothing. Heartbeats remain for an idle chain, and for one cut link. |
+| A flag on `Renew` | Skips the wait for a tail that never reads alone | Nothing |
+| The race (`race.rs`) | Compares all nodes at the same probes, by one limit | Meters of lookups and of checkpoints' steps, two rules for round trips, and one for missed heartbeats |
+| Counts of messages (`losses.rs`) | Finds the link that loses any kind of message | Gaps between neighbours' positions, accusations and their answers, gateways' complaints, withheld renewals, and the end of a busy link's excuse |
+
+The probe of a link's width stays as it was, except that any backlog starts it while work is late.
+
+### Why the wait can be skipped
+A tail that is not `never_frozen` answers a read only after a round that began after the read arrived, and that every member answered from within the epoch.
+Every later quorum has sealed one of those processes, or has outlived them. So no later chain had started when the read arrived, and no clock is needed.
+Whether a tail reads alone is fixed for the life of its process, and each of its requests says so. A member that was sealed therefore knows of every lease that can matter.
+A quorum with no process of the last chain, and a forced recovery, know nothing, and wait as before.
+
+A second reader tried a chain that never served, a replaced member, a rebooted member, a frozen tail and `LEASE` reads, and found no break.
+The check `lease` now lets a chain start during a lease only if its requests had no flag, and fails any read that such a lease serves alone.
+
+## Figures
+FIGURES
+
+## Options
+| Option | Outcome |
+|---|---|
+| Tick every 25 ms, and propose when work is overdue | An earlier trial. It failed over in 0.13 s, but made 9 needless chains beside a node with pauses of 80 ms, and 12 proposals in 100 s of cold overload. An idle seed would have ten times the events. |
+| Faster heartbeats in place of pings | Not built. All twenty links would carry them whenever one sync is long. |
+| Drop the busiest node on trial, and take it back if that does not help | Not built. Under overload each trial is a needless chain. |
+| One probe that crosses a link, syncs and reads | Not built. It would wait in the queues that load fills on the chain's links only, so three idle links would always win. |
+| Lower the margins while clients wait | Not built. It would drop a disk that is throttled to just below the load, which stays a declared bug. But it would also drop whichever sound node is merging under overload. |
+| Number each message, to count losses exactly | Not built. One encoding could no longer serve all peers, and the check for storms tells repeats by their checksums. |
+
+## Wrong guesses
+- *That a late message would take its loss back soon enough.* A heartbeat overtakes what the same tick sent before it, so on a network that reorders, the count of missing messages goes up and down for ever.
+  With each rise counted, 19 of 187 tests failed. Requiring the next heartbeat to confirm it left 4. Only new highs count now, and one fewer on a link that has reordered.
+- *That an empty job stands for a checkpoint.* It needs no room. A hunt found a member with a nearly full disk that held up writes for 8 s, so a checkpoint that waits for room counts as a slow job.
+- *That both ends of a lossy link should leave whenever the chain is late.* A sound node then left at each unrelated change. They leave only once a member says that the chain has stopped.
+- *That a lost peer should vanish from `hears`.* One that had only been slow for a moment then took its accuser for deaf, and dropped it.
+- *That probes are free.* With every processor slow, they and the extra heartbeats pushed the tail into silence under 5 lucks of 32. A node whose own events are slow now sends neither.
+- *That one rule would be much shorter.* See below.
+
+## What is missed
+- `protocol/health` has about as many lines as before, and the goal was 800. What was deleted has paid for the pings and for two new measures.
+  The rest is mostly the allowances for thin networks and the probe of width, which the tests of narrow links need.
+- A bottleneck that makes each piece of work only a little slower wins the race: a throttled disk, or a link that is narrow for entries too short to leave a backlog.
+- A pause of over 125 ms now changes the chain while clients wait. That costs about as much as the pause itself, and leaves the chain one short for two seconds or more.
