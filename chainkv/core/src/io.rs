@@ -1,6 +1,7 @@
 //! A wrapper around the host, with typed messages and named timers.
 
-use crate::links::{ClientTraffic, Links, Traffic};
+use crate::links::{ClientTraffic, Links};
+use crate::message::Traffic;
 use crate::streams::Streams;
 use crate::{Entry, Epoch, LineageId, Message, Position, RequestId};
 use alloc::collections::VecDeque;

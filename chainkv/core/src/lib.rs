@@ -53,7 +53,7 @@ pub use history::{History, Mark};
 pub use io::Timer;
 pub use lineage::{Ancestor, Lineage, LineageId};
 pub use message::{
-    Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
+    Counts, Delays, Message, Rates, ReadId, ReadMode, Refusal, Slowness, Status, WIRE_VERSION,
 };
 pub use processes::Processes;
 pub use protocol::{Role, Wait};

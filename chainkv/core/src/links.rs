@@ -3,7 +3,7 @@
 
 use crate::NODES;
 use crate::chain::{NodeSet, all_nodes};
-use crate::message::Subject;
+use crate::message::{Counts, Subject, Traffic};
 use crate::window::Window;
 use alloc::collections::VecDeque;
 use alloc::vec::Vec;
@@ -18,25 +18,6 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
-
-/// Messages are counted in four kinds, since the loss of each means something else.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Traffic {
-    Heartbeats,
-    /// Dummy entries and copies of the log, which any link may carry, whatever part its ends play.
-    Probes,
-    /// What members and proposers exchange.
-    Chain,
-    /// Gateways' requests, and their answers.
-    Requests,
-}
-
-impl Traffic {
-    pub(crate) const KINDS: usize = 4;
-}
-
-/// How many messages of each kind a link has been given. The numbers wrap.
-pub type Counts = [u16; Traffic::KINDS];
 
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);

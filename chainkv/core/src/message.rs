@@ -4,7 +4,6 @@
 use crate::chain::NodeSet;
 use crate::codec::{Encode, layout};
 use crate::engine::{FileId, FileInfo};
-use crate::links::{Counts, Traffic};
 use crate::{
     BootId, Chain, Entry, Epoch, History, Lineage, LineageId, Member, NODES, Position, Processes,
     RequestId, Route, Seat, codec,
@@ -334,6 +333,25 @@ pub enum Refusal {
 }
 
 layout!(enum Refusal { 0: NotYet, 1: Expired, 2: Skew, 3: ClocksDisagree });
+
+/// Messages are counted in four kinds, since the loss of each means something else.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Traffic {
+    Heartbeats,
+    /// Dummy entries and copies of the log, which any link may carry, whatever part its ends play.
+    Probes,
+    /// What members and proposers exchange.
+    Chain,
+    /// Gateways' requests, and their answers.
+    Requests,
+}
+
+impl Traffic {
+    pub(crate) const KINDS: usize = 4;
+}
+
+/// How many messages of each kind a link has been given. The numbers wrap.
+pub type Counts = [u16; Traffic::KINDS];
 
 /// What a message and its repeats have in common.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -7,7 +7,7 @@
 
 use super::Peers;
 use crate::chain::all_nodes;
-use crate::links::{Counts, Traffic};
+use crate::message::{Counts, Traffic};
 use crate::protocol::timeouts::{HEARTBEAT_MISSED, LOSS_MEMORY};
 use crate::{BootId, NODES};
 use alloc::collections::VecDeque;

@@ -3,7 +3,7 @@
 
 use super::*;
 use crate::chain::{NodeSet, all_nodes};
-use crate::links::{Counts, Traffic};
+use crate::message::{Counts, Traffic};
 use crate::{BootId, Epoch, Member, Status};
 use Slowness::{Checkpoint, Disk, Link, Processor};
 use Verdict::{Evict, Healthy, Overloaded, Stalled};

@@ -4,7 +4,7 @@ use super::Health;
 use super::meters::Stopwatch;
 use super::race::{Race, SLOW_OVER_EVENT, millis};
 use crate::chain::all_nodes;
-use crate::links::Traffic;
+use crate::message::Traffic;
 use crate::protocol::timeouts::TICK;
 use crate::{Delays, NODES, Slowness};
 use reprise_host::{Instant, NodeId, Span};
