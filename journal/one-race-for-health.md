@@ -26,7 +26,34 @@ A second reader tried a chain that never served, a replaced member, a rebooted m
 The check `lease` now lets a chain start during a lease only if its requests had no flag, and fails any read that such a lease serves alone.
 
 ## Figures
-FIGURES
+Five real processes shared a busy machine with their load of 15,000 operations a second, 40% of them transfers. Every balance was right. Each row has one run each for the head, the middle and the tail.
+The earlier figures are from another day, at 25,000 a second, and the two were not run alternately.
+
+| | Before | Now |
+|---|---|---|
+| A kill stops service for | 1.27, 1.02, 1.62 s | 0.143, 0.138, 0.140 s |
+| A pause stops it for | 1.00, 1.16, 1.61 s | 0.141, 0.139, 0.139 s |
+| New chains beside a node with repeated pauses of 80 ms | 0 | 0 |
+
+The pings alone give the gain for the head and the middle. For the tail, the wait for the lease would still end 1.6 s after the last renewal.
+
+These saved plans are now regressions. None fails as it did under 32 lucks, or under 24 for the plan of slow processors, which was fixed last.
+
+| Plan | Failed before | What fixed it |
+|---|---|---|
+| `erratic-link-stays` | 7 of 8 lucks | Counts of messages, and dummy entries |
+| `mute-sender-is-blamed-late` | 1 of 8 | The same |
+| `busy-tail-excuses-its-slow-reads` | 8 of 8 | As many reads on the other nodes, in place of a margin for each lookup |
+| `slow-reads-change-the-chain` | 19 of 32 | Probes in place of lookups' times. One luck of 32 now fails `liveness` with no chain change, which is not traced. |
+| `slow-link-is-dropped-late` | 7 of 8 | Pings |
+| `proposers-compete-on-slow-disks` | 2 of 8 | A proposer says so before its own sync has ended |
+| `first-long-merge-drops-a-member` | 0 of 8, and at least 1 of 32 | Empty jobs in place of merges' times |
+| `slow-processor-sets-the-pace`, `slow-processors-change-the-chain` | At least 1 of 32 each | The time of the cheapest event |
+
+Four rare plans that were not declared pass under 32 lucks too. That proves little, since they failed under few before.
+
+Two guided hunts of about ten core-minutes each found three undeclared failures: the full disk and the link that reorders, which are among the wrong guesses below, and a narrow link with hardly any backlog. All three plans now pass.
+Reference seeds 5000 to 5100 pass.
 
 ## Options
 | Option | Outcome |
