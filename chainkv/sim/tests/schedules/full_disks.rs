@@ -92,7 +92,8 @@ fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     lab.leave_bytes(4, 500);
     lab.start(&[4]);
     lab.wait(Span::secs(2));
-    lab.kill(&[4]);
+    let trimmed = lab.disk(4);
+    lab.put_disk(4, &trimmed);
     lab.split(&[&ALL]);
     // Less than a manifest's header.
     lab.leave_bytes(4, 500);
