@@ -87,14 +87,11 @@ fn it_does_so_though_all_peers_have_restarted_since_they_trimmed_its_last_entry(
 #[test]
 fn a_node_with_no_room_even_for_an_empty_state_exits_once_to_delete_it() {
     let mut lab = with_outdated_node();
-    // It first trims what it can of its log, which might otherwise make room just in time.
-    lab.split(&[&[0, 1, 2, 3]]);
-    lab.leave_bytes(4, 500);
-    lab.start(&[4]);
-    lab.wait(Span::secs(2));
-    let trimmed = lab.disk(4);
-    lab.put_disk(4, &trimmed);
-    lab.split(&[&ALL]);
+    // It could make room by trimming its older log files, so those are gone already.
+    let mut files = lab.disk(4).files();
+    let newest = files.keys().rfind(|name| name.starts_with("log.")).unwrap().clone();
+    files.retain(|name, _| !name.starts_with("log.") || *name == newest);
+    lab.put_disk(4, &Memory::of(files));
     // Less than a manifest's header.
     lab.leave_bytes(4, 500);
     lab.start(&[4]);
