@@ -3,8 +3,9 @@
 
 use crate::NODES;
 use crate::chain::{NodeSet, all_nodes};
-use crate::message::Subject;
+use crate::message::{Counts, Subject, Traffic};
 use crate::window::Window;
+use alloc::collections::VecDeque;
 use alloc::vec::Vec;
 use reprise_host::{Host, NodeId};
 
@@ -17,6 +18,9 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
+
+/// Bytes a second. Probes that begin from so low a rate cost a sound network little.
+const VERY_NARROW: u64 = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);
@@ -35,6 +39,9 @@ struct Link {
     padding: u64,
     carried: Window,
     long_messages: Vec<LongMessage>,
+    /// The messages that are known to have left, and [`Link::sent`] just after each of the others.
+    counts: Counts,
+    uncounted: VecDeque<(u64, Traffic)>,
 }
 
 struct LongMessage {
@@ -52,6 +59,7 @@ impl Links {
         host: &mut dyn Host,
         to: NodeId,
         subject: Option<Subject>,
+        traffic: Traffic,
         bytes: &[u8],
     ) {
         let link = &mut self.0[to.index()];
@@ -66,11 +74,37 @@ impl Links {
         host.send(to, bytes);
         link.sent += bytes.len() as u64;
         let end = link.sent;
+        link.uncounted.push_back((end, traffic));
         link.long_messages.extend(subject.map(|it| LongMessage {
             subject: it,
             end,
             busy_ticks: 0,
         }));
+    }
+
+    /// Sends a message that overtakes the others.
+    pub(crate) fn expedite(
+        &mut self,
+        host: &mut dyn Host,
+        to: NodeId,
+        traffic: Traffic,
+        bytes: &[u8],
+    ) {
+        host.send_expedited(to, bytes);
+        self.0[to.index()].count(traffic);
+    }
+
+    /// Counts the messages that have left for each peer. What waits behind other data is not lost.
+    pub(crate) fn counts(&mut self, host: &mut dyn Host) -> [Counts; NODES] {
+        for (to, link) in
+            all_nodes().zip(&mut self.0).filter(|(_, link)| !link.uncounted.is_empty())
+        {
+            let left = link.left(host, to);
+            while let Some((_, traffic)) = link.uncounted.pop_front_if(|(end, _)| *end <= left) {
+                link.count(traffic);
+            }
+        }
+        self.0.each_ref().map(|link| link.counts)
     }
 
     /// Notes that this much of what was sent is only there to probe the link.
@@ -105,8 +139,13 @@ impl Links {
     }
 
     /// The peers whose links have been full for a second, and what each link carried in that time.
-    pub(crate) fn usage(&self) -> (NodeSet, [u32; NODES]) {
-        let is_full = |to: &NodeId| (self.0[to.index()].backlogs << 2).count_ones() >= FULL_TICKS;
+    /// A very narrow link can set the pace with hardly any backlog, so there any counts while `work_is_late`.
+    pub(crate) fn usage(&self, work_is_late: bool) -> (NodeSet, [u32; NODES]) {
+        let is_full = |to: &NodeId| {
+            let link = &self.0[to.index()];
+            let may_set_pace = work_is_late && link.carried.bytes() < VERY_NARROW;
+            (link.backlogs << 2).count_ones() >= if may_set_pace { 1 } else { FULL_TICKS }
+        };
         let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
         (all_nodes().filter(is_full).collect(), carried)
     }
@@ -130,6 +169,10 @@ impl ClientTraffic {
 }
 
 impl Link {
+    fn count(&mut self, traffic: Traffic) {
+        self.counts[traffic as usize] = self.counts[traffic as usize].wrapping_add(1);
+    }
+
     fn measure(&mut self, left: u64) {
         let bytes = left.saturating_sub(self.left_at_tick);
         self.left_at_tick += bytes;

@@ -12,6 +12,7 @@ use core::any::Any;
 use reprise_host::{DiskError, File, Host, JobHost, NodeId};
 
 /// The result of a background job or an IO task.
+#[expect(clippy::large_enum_variant, reason = "each output is boxed once, and never stored")]
 pub(crate) enum JobOutput {
     /// The log's next file exists durably.
     SegmentCreated(Result<Arc<dyn File>, DiskError>),
@@ -27,8 +28,10 @@ pub(crate) enum JobOutput {
     SeatWritten(Result<(), DiskError>),
     /// The room on the disk.
     FreeSpace(Option<u64>),
-    /// A read that was made only to be timed has ended.
+    /// Reads that were made only to be timed have ended.
     DiskProbed,
+    /// So has such a job.
+    JobProbed,
     Scrubbed(Result<Scrubbed, ReadError>),
     /// Those of the reads that had failed which no longer do.
     Reread(Vec<FailedRead>),
@@ -84,7 +87,6 @@ impl JobOutput {
                 | Self::ChunkRead(..)
                 | Self::LoanMade(..)
                 | Self::OlderLogRead(_)
-                | Self::DiskProbed
                 | Self::Scrubbed(_)
         )
     }

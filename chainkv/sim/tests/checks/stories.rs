@@ -21,14 +21,15 @@ fn acknowledged_writes_outlast_a_power_cut_of_the_whole_cluster() {
 }
 
 #[test]
-fn the_head_dies_while_the_tail_is_being_replaced() {
+fn the_proposer_dies_while_the_tail_is_being_replaced() {
     let story = Story::new()
         .wait("5s")
         .crash("tail")
         .when("seal.promised")
-        .crash("head")
+        // That is the head as a rule, which has left its chain by then.
+        .crash("proposer")
         .wait("10s")
-        .restart("head")
+        .restart("proposer")
         .restart("tail")
         .wait("5s");
     play(story.reaches("confirm.joined"));

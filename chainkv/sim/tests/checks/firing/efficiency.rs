@@ -1,9 +1,9 @@
 //! Injected bugs that `efficiency` must catch.
 
-use super::{absence, fires, quiet, restarts, unloaded};
+use super::{absence, fires, quiet, restarts, unloaded, with};
 use crate::injected_bug::{Inbox, InjectedBug, encoded};
 use crate::plan;
-use chainkv_core::{Message, Status};
+use chainkv_core::{BootId, Message, Status};
 use reprise::plan::Plan;
 use reprise::{Disk, Host, NodeId, Span};
 use serde_json::json;
@@ -26,7 +26,10 @@ fn efficiency_catches_appends_that_wait_for_a_heartbeat() {
                     self.0.push((from, message));
                     vec![]
                 }
-                Message::Heartbeat { .. } => self.0.drain(..).chain([(from, message)]).collect(),
+                Message::Heartbeat { .. } => {
+                    let held = self.0.extract_if(.., |(sender, _)| *sender == from);
+                    held.chain([(from, message)]).collect()
+                }
                 _ => vec![(from, message)],
             }
         }
@@ -49,7 +52,12 @@ fn efficiency_catches_reads_that_depend_on_retrying() {
         fn send(&mut self, message: Message) -> Option<Message> {
             let is_first =
                 matches!(message, Message::Read { .. }) && self.0.insert(encoded(&message));
-            (!is_first).then_some(message)
+            // A gateway ignores this. With nothing in its place, the store would blame the tail's links.
+            Some(if is_first {
+                Message::Registered { boot: BootId(0), session: 0 }
+            } else {
+                message
+            })
         }
     }
     fires::<LosesFirstReads>(&idle(), "efficiency", "most reads are slow");
@@ -76,7 +84,9 @@ fn efficiency_catches_sound_members_that_are_left_out() {
             (!self.is_two || self.hears_four || !is_change).then_some(message)
         }
     }
-    fires::<IgnoresChainChanges>(&restarts(), "efficiency", "sound members are left out");
+    // Pings would end the chain before node 2 has missed node 4's heartbeats.
+    let plan = with(restarts(), &[("slow_ms", 1_000)]);
+    fires::<IgnoresChainChanges>(&plan, "efficiency", "sound members are left out");
 }
 
 #[test]
