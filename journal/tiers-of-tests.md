@@ -64,3 +64,21 @@ We did not give the tests more threads, or run both groups at once: either would
 - Three proofs hang by a thread: `backlog-is-sent-too-late` (1 of 224 lucks), `boot-keeps-longer-stale-log` (1 of 240) and `damaged-copy-fills-disk` (1 of 368). The limit is 512.
 
 On d795caee all 147 of the store's zoo bugs were proven, in twelve lanes and eight minutes. With its steps in the new order, `scripts/test` took 936 s from a fresh clone of 18332c70, beside two compilations.
+
+## Compiling less for the acceptance suite
+
+The simulator's three crates cost 152 s of CPU to compile, and each slot compiles them again. Their code is spread thinly: sorting is 14% of it, B-trees 13%, and decoding plans and profiles about 15%. So we left the code alone, and changed three things:
+
+- The `tickets` package is linked about fifteen times, and now without link-time optimisation. The store's builds still check that an optimised build's ID is the same in any folder.
+- The patched builds of the store and of the testbed are incremental, so they share a slot with the zoo.
+- The zoos, the tutorial and the packages begin once the fixtures exist, and so no longer end last.
+
+From a fresh clone on 32 cores, with other work confined to four of them, `scripts/test` took 1,050 s and 23,900 s of CPU. It had taken about 1,400 s. The counts were also renewed in between, and the changes were not timed one by one.
+
+| Step | CPU seconds |
+|---|--:|
+| Compiling the test programs, the release programs, the fixtures and the acceptance suite's builds | 2,540; 1,590; 2,520; 1,980 |
+| The crates' tests; the acceptance tests | 6,230; 5,970 |
+| The rest | 3,080 |
+
+Ten minutes allow 19,200 s of CPU with no core ever idle, so that goal is still missed.
