@@ -193,6 +193,10 @@ pub struct Search {
     pub replays_one_in: u32,
     /// The short runs that a core makes before its first seed of the campaign.
     pub head_start: Duration,
+    /// Whether its campaign has only a few cores, and keeps this one's place when the lease ends. No
+    /// other lease should be lined up behind it then.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_its_core: bool,
     /// Failure types of which a standing hunt has enough short runs, by their digests. One in so many
     /// more is sent, and the rest are only counted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -302,6 +306,11 @@ impl Task {
     /// The CPU time of the short runs that it is owed from the start.
     pub fn short_runs(&self) -> Duration {
         if let Task::ShortRuns(cpu) = self { *cpu } else { Duration::ZERO }
+    }
+
+    /// Whether it is a part of its campaign's search.
+    pub fn is_search(&self) -> bool {
+        matches!(self, Task::Seeds { .. } | Task::ShortRuns(_))
     }
 
     /// Whether it has use for more cores than its own.

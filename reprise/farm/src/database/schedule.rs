@@ -13,7 +13,8 @@
 //! No run is pre-empted, and any lease may turn out to take minutes. So a user cannot take every
 //! core while another has work, or on the strength of a guess.
 //!
-//! A search gets no more cores than the farm can record the failures of.
+//! A search gets no more cores than the farm can record the failures of, or than its budget can keep
+//! for a while. In that case it keeps the same ones.
 //!
 //! Choices are made from a snapshot, under no lock. What other coordinators choose meanwhile shows in
 //! the next snapshot, and is evened out then.
@@ -202,6 +203,7 @@ impl Scheduler {
                 let offer = self.offer(campaign, worker, held).expect("it was picked");
                 let Campaign { id, user, available, progress, .. } = &mut self.campaigns[place];
                 let (work, time) = progress.issue(offer, target, cores);
+                progress.fill_place(worker.id);
                 *available = progress.available();
                 self.users[*user].untried += u64::from(progress.seeds_checked == 0);
                 held.push(Lease::new(worker.id, *id, work, self.now, time));
@@ -213,6 +215,9 @@ impl Scheduler {
                 let allowance = self.allowance(place);
                 let (id, campaign, job) = &mut self.jobs[place];
                 (job.leased, job.allowance) = (true, allowance);
+                if job.is_search() {
+                    self.campaigns[*campaign].progress.fill_place(worker.id);
+                }
                 (*campaign, job.expected(), Choice::Job { id: *id, allowance })
             }
             Pick::Wait => return None,
@@ -239,7 +244,7 @@ impl Scheduler {
             it.available > 0
                 && self.users[it.user].tier == tier
                 && self.room_for_untried(it) > 0
-                && self.room_for_failures(it) > 0
+                && self.room_in_search(it, worker) > 0
                 && !it.progress.skips(worker.id, now)
                 && (it.progress.suspects.is_empty() || self.offer(it, worker, held).is_some())
         };
@@ -268,7 +273,7 @@ impl Scheduler {
             };
             !job.leased
                 && user(*place).tier == tier
-                && (!job.is_search() || self.room_for_failures(&self.campaigns[*place]) > 0)
+                && (!job.is_search() || self.room_in_search(&self.campaigns[*place], worker) > 0)
                 && (job.has_waited(now) || suits())
         };
         let jobs = self.jobs.iter().enumerate().filter(can_do);
@@ -345,7 +350,15 @@ impl Scheduler {
     fn room(&self, campaign: &Campaign, worker: &Worker) -> usize {
         let left = self.three_quarters().saturating_sub(self.users[campaign.user].leases);
         let left = if self.has_rival(campaign.user, worker) { left } else { u64::MAX };
-        left.min(self.room_for_untried(campaign)).min(self.room_for_failures(campaign)) as usize
+        left.min(self.room_for_untried(campaign)).min(self.room_in_search(campaign, worker))
+            as usize
+    }
+
+    /// The same for leases of seeds and of short runs.
+    fn room_in_search(&self, campaign: &Campaign, worker: &Worker) -> u64 {
+        let is_task = |job: &Job| job.campaign == campaign.id && job.leased && !job.is_search();
+        let of_tasks = || self.jobs.iter().filter(|(.., job)| is_task(job)).count();
+        campaign.progress.room_in_search(worker.id, of_tasks).min(self.room_for_failures(campaign))
     }
 
     /// A campaign may have what the others leave of the farm's capacity to record, or else an equal part.
@@ -362,6 +375,7 @@ impl Scheduler {
     fn has_rival(&self, user: usize, worker: &Worker) -> bool {
         let is_rival = |it: &Campaign| {
             it.available > 0
+                && it.progress.width().is_none_or(|width| (it.progress.leases as u64) < width)
                 && it.user != user
                 && self.users[it.user].tier == self.users[user].tier
                 && !it.progress.worker_errors.contains_key(&worker.id)

@@ -5,6 +5,7 @@ use crate::api::{Assignment, Client, DEPTH_MAX, End, Error, Key, LoanTerms, dige
 use crate::worker::builds::{Builds, Executable};
 use crate::worker::corpora::Corpora;
 use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
+use crate::worker::idle::{IDLE_MAX, Idle, Kept};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
@@ -12,12 +13,10 @@ use reprise_driver::runner::BuildId;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 /// A worker that fails at once must not use up leases as fast as it can ask for them.
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(200);
-/// How long a build's processes are kept with nothing to do.
-const IDLE_MAX: Duration = Duration::from_secs(1);
 /// What earlier builds can make a core hold, as the plans of one task's seeds.
 const EXPANDED_BYTES_MAX: usize = 256 << 20;
 /// What a lease's terms take to send, apart from its job.
@@ -29,13 +28,13 @@ pub struct Core {
     pub builds: Arc<Builds>,
     pub corpora: Arc<Corpora>,
     pub spool: Arc<Spool>,
+    pub idle: Arc<Idle<IdleExecutor>>,
     pub program: PathBuf,
     pub run_limit: Duration,
 }
 
-/// An executor between leases. It is kept, because a build's first runs in a process are its
-/// slowest.
-struct IdleExecutor {
+/// An executor between leases.
+pub struct IdleExecutor {
     executor: Executor,
     pieces: PieceStream,
     build_id: BuildId,
@@ -44,20 +43,29 @@ struct IdleExecutor {
 
 impl Core {
     pub fn work(&self) -> ! {
-        let (mut idle, mut kills) = (None::<IdleExecutor>, 0);
+        let (mut usual, mut kills) = (None, 0);
         loop {
-            let usual = idle.take();
-            let Some(assignment) =
-                self.lease_table.take(usual.as_ref().map(|it| &it.build_id), IDLE_MAX)
-            else {
-                continue;
-            };
+            let assignment = self.lease_table.take(usual.take().as_ref(), IDLE_MAX);
+            self.idle.end_old();
+            let Some(assignment) = assignment else { continue };
             let (id, campaign) = (assignment.lease, assignment.campaign);
-            let usual = usual.filter(|it| it.build_id == assignment.build_id);
-            let ready = usual.map_or_else(|| self.prepare(&assignment.build_id), Ok);
+            let kept = self.idle.take(&assignment);
+            let earlier_search = kept.as_ref().and_then(|kept| kept.search);
+            let search = assignment.task.is_search().then_some(campaign).or(earlier_search);
+            let ready =
+                kept.map_or_else(|| self.prepare(&assignment.build_id), |kept| Ok(kept.executor));
             match ready.and_then(|ready| self.run(ready, assignment, &mut kills)) {
-                Ok(kept) => idle = Some(kept),
+                Ok(executor) => {
+                    let build = usual.insert(executor.build_id.clone()).clone();
+                    self.idle.give_back(Some(Kept {
+                        executor,
+                        build,
+                        search,
+                        since: Instant::now(),
+                    }));
+                }
                 Err(end) => {
+                    self.idle.give_back(None);
                     if let End::Failed(why) = &end {
                         tracing::warn!(lease = id.0, %campaign, why, "a lease failed");
                         std::thread::sleep(PAUSE_AFTER_FAILURE);

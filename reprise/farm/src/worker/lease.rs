@@ -42,7 +42,7 @@ pub struct Lease {
     /// Whether an executor has begun on it.
     pub has_run: bool,
     is_given_up: bool,
-    /// When its seeds should run out, once they are under way.
+    /// When its seeds should run out, once they are under way, if another lease is to follow at once.
     pub due: Option<Instant>,
     /// Sealed pieces: they will not change, and are not yet acknowledged.
     pub sealed: VecDeque<SizedPiece>,
@@ -195,6 +195,7 @@ impl Lease {
 
     fn estimate(&mut self, short_runs: Duration) {
         let left = match (&self.assignment.task, self.seeds_checked) {
+            _ if self.assignment.search.keeps_its_core => return,
             (Task::ShortRuns(_), _) => Some(Duration::ZERO),
             (Task::Seeds { .. }, 0) => Some(self.assignment.expected),
             (Task::Seeds { seeds, .. }, checked) => {

@@ -7,6 +7,7 @@ use crate::worker::core::Core;
 use crate::worker::corpora::Corpora;
 use crate::worker::courier::Courier;
 use crate::worker::heartbeat;
+use crate::worker::idle::Idle;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
 use crate::worker::uploader::Uploader;
@@ -81,12 +82,14 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     let lease_table = Arc::new(LeaseTable::default());
     let builds = Arc::new(Builds::new(client.clone(), mirror, &work_dir.path, Arc::clone(&spool)));
     let corpora = Arc::new(Corpora::new(&client));
+    let idle = Arc::new(Idle::new(cores));
     for _ in 0..cores {
+        let idle = Arc::clone(&idle);
         let (lease_table, builds, program) =
             (Arc::clone(&lease_table), Arc::clone(&builds), program.clone());
         let (client, spool, corpora) = (client.clone(), Arc::clone(&spool), Arc::clone(&corpora));
         thread::spawn(move || {
-            Core { client, lease_table, builds, corpora, spool, program, run_limit }.work()
+            Core { client, lease_table, builds, corpora, spool, idle, program, run_limit }.work()
         });
     }
     tracing::info!(name = identity.name, cores, "working");

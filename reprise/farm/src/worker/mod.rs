@@ -18,6 +18,7 @@ mod corpora;
 mod courier;
 mod executor;
 mod heartbeat;
+mod idle;
 mod lease;
 mod lease_table;
 mod main_loop;

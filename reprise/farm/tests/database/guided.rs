@@ -19,6 +19,8 @@ on_both_databases!(
     a_failure_that_is_told_late_reopens_a_finished_campaign,
     a_failure_that_is_told_after_its_campaign_was_cancelled_is_kept,
     a_failure_counts_only_from_the_worker_that_had_the_lease,
+    a_budget_buys_a_few_cores_and_keeps_the_same_ones,
+    the_place_of_a_worker_that_has_gone_goes_to_another,
     short_runs_count_in_the_farms_rates,
     the_work_that_waits_is_that_of_the_unissued_seeds_of_normal_campaigns,
     forty_corpora_that_are_in_use_at_once_are_all_saved,
@@ -247,4 +249,45 @@ fn the_work_that_waits_is_that_of_the_unissued_seeds_of_normal_campaigns(databas
     assert!((980..=991).contains(&waiting(&farm)), "{}", waiting(&farm));
     farm.finish(id, &mut workers);
     assert_eq!(waiting(&farm), 0);
+}
+
+fn with_a_budget(database: TestDatabase, seconds: u64) -> (Farm, FarmId, Vec<FakeWorker>) {
+    let (farm, mut workers) = (Farm::on(database), fake_workers(12, never));
+    farm.talk_to_all(&mut workers);
+    let id = farm.submit_with("ann", "0..1000000", |it| {
+        (it.goal.mode, it.goal.budget) = (Mode::Mixed, Some(Duration::from_secs(seconds)));
+    });
+    farm.talk_to_all(&mut workers);
+    (farm, id, workers)
+}
+
+fn searchers(workers: &[FakeWorker]) -> BTreeSet<String> {
+    let searching = workers.iter().filter(|worker| worker.task().is_some_and(Task::is_search));
+    searching.map(|worker| worker.name.clone()).collect()
+}
+
+fn a_budget_buys_a_few_cores_and_keeps_the_same_ones(database: TestDatabase) {
+    let (mut farm, id, mut workers) = with_a_budget(database, 90);
+    let mut all = searchers(&workers);
+    assert_eq!(all.len(), 3);
+    // The idle workers ask first from now on.
+    workers.reverse();
+    while farm.status(id).ending.is_none() {
+        // A spot check might hold up a worker for longer than its place is kept.
+        workers.iter_mut().for_each(|worker| worker.work(u64::MAX));
+        workers.iter_mut().flat_map(|it| &mut it.outbox).for_each(|piece| piece.spot_check = None);
+        farm.talk_to_all(&mut workers);
+        all.extend(searchers(&workers));
+    }
+    assert_eq!((all.len(), farm.finish(id, &mut workers).seeds_checked), (3, 90));
+}
+
+fn the_place_of_a_worker_that_has_gone_goes_to_another(database: TestDatabase) {
+    let (farm, _, mut workers) = with_a_budget(database, 10);
+    let (gone, others) = workers.split_first_mut().unwrap();
+    gone.work(1);
+    farm.db.exchange(&[&Exchange { want: 0, ..gone.exchange() }]).unwrap();
+    farm.pass(Duration::from_secs(3));
+    farm.talk_to_all(others);
+    assert_eq!(searchers(others).len(), 1);
 }

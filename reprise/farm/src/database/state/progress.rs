@@ -3,7 +3,7 @@
 use super::{FeatureDictionary, Suspect, Work, millis, price, span};
 use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Source, Status, Version};
 use rangemap::RangeSet;
-use reprise_campaign::{Goal, GuidedTotals};
+use reprise_campaign::{Goal, GuidedTotals, Mode};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,11 @@ const RECORDED_IN_FULL: u64 = 256;
 /// The sample gains so many each time that the failures double, until it is one in a million.
 const RECORDED_PER_DOUBLING: u64 = 32;
 const DOUBLINGS_MAX: u64 = 17;
+/// A search learns as it goes, and each core has to learn for itself. So a budget buys one core for each
+/// this much of it. See journal/cores-that-stay.md.
+const BUDGET_OF_A_CORE: Duration = Duration::from_secs(30);
+/// How long a worker's place in such a search is kept between two leases.
+const PLACE_KEPT: i64 = 2_000;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 /// The start of 2025, in milliseconds. Leases' numbers count from there, which lasts for 34 years.
@@ -163,6 +168,9 @@ pub struct Progress {
     pub next_spot_check: u64,
     pub claim: Option<Claim>,
 
+    /// If it has a [width](Progress::width), the workers whose leases of its search have just ended, and when.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub places: Vec<(i64, i64)>,
     /// When each worker last gave back a lease untouched.
     pub declined: BTreeMap<i64, i64>,
     /// When each worker last failed to run the build.
@@ -244,6 +252,7 @@ impl Progress {
             drawn: BTreeSet::new(),
             next_spot_check: 0,
             claim: None,
+            places: Vec::new(),
             declined: BTreeMap::new(),
             worker_errors: BTreeMap::new(),
             trouble: None,
@@ -294,6 +303,7 @@ impl Progress {
     pub fn settle(&mut self, now: i64) {
         self.worker_errors.retain(|_, at| now - *at < SKIP_AFTER_ERROR);
         self.declined.retain(|_, at| now - *at < SKIP_AFTER_DECLINING);
+        self.places.retain(|(_, at)| now - at < PLACE_KEPT);
         let reported = self.seeds_failed.saturating_sub(self.seeds_ignored);
         let cpu = self.search_cpu() + self.reserve();
         let at_limit = self.goal.is_spent(cpu, self.served) || (self.goal.first && self.has_found);
@@ -318,6 +328,35 @@ impl Progress {
         self.suspects.retain(|seed, _| !seeds.contains(seed));
         self.unissued.remove(seeds.clone());
         self.uncounted.remove(seeds);
+    }
+
+    /// The most cores that its search may have, if its budget limits that. They suffice to spend the
+    /// budget within its time limit.
+    pub fn width(&self) -> Option<u64> {
+        let budget = self.goal.budget.filter(|_| self.goal.mode != Mode::Blind)?;
+        let each =
+            self.goal.time_limit.map_or(BUDGET_OF_A_CORE, |limit| limit.min(BUDGET_OF_A_CORE));
+        Some((budget.div_duration_f64(each).ceil() as u64).max(1))
+    }
+
+    /// How many more leases of its search a worker may have, while so many of its leases are `of_tasks`.
+    pub fn room_in_search(&self, worker: i64, of_tasks: impl FnOnce() -> usize) -> u64 {
+        self.width().map_or(u64::MAX, |width| {
+            let kept_for_others = self.places.iter().filter(|(other, _)| *other != worker).count();
+            width.saturating_sub((self.leases.saturating_sub(of_tasks()) + kept_for_others) as u64)
+        })
+    }
+
+    /// Keeps the place of a worker that has ended a lease of its search.
+    pub fn keep_place(&mut self, worker: i64, now: i64) {
+        self.places.extend(self.width().map(|_| (worker, now)));
+    }
+
+    /// Notes that a worker has been given a lease of its search.
+    pub fn fill_place(&mut self, worker: i64) {
+        if let Some(place) = self.places.iter().position(|(other, _)| *other == worker) {
+            self.places.remove(place);
+        }
     }
 
     pub fn is_standing(&self) -> bool {
@@ -436,7 +475,7 @@ impl Progress {
         let each = self.each(self.seeds_held);
         let count = (target.div_duration_f64(each) as u64)
             .min(self.seeds_checked.saturating_mul(2))
-            .min(self.available().div_ceil(cores))
+            .min(self.available().div_ceil(self.width().map_or(cores, |width| width.min(cores))))
             .clamp(1, LEASE_SEEDS_MAX);
         let (start, count) = (offer.start, count.min(offer.end - offer.start));
         self.unissued.remove(start..start + count);

@@ -44,11 +44,22 @@ impl Transaction<'_> {
     pub(super) fn open(&mut self, worker: i64, campaign: FarmId, work: Work, time: i64) -> LeaseId {
         let (id, now) = (self.campaigns.row(campaign).next_lease(campaign, self.now), self.now);
         self.leases.insert(id, Lease::new(worker, campaign, work, now, time));
+        let is_search = self.is_search(work);
         let progress = self.campaigns.row(campaign);
+        if is_search {
+            progress.fill_place(worker);
+        }
         progress.leases += 1;
         progress.started.get_or_insert(now);
         self.charge(campaign, time);
         id
+    }
+
+    fn is_search(&self, work: Work) -> bool {
+        match work {
+            Work::Seeds { .. } => true,
+            Work::Job(job) => self.jobs[&job].is_search(),
+        }
     }
 
     /// Ends a lease, for whatever reason. What it did stays on record, and the rest can be issued
@@ -73,6 +84,9 @@ impl Transaction<'_> {
     /// Closes a lease because of its last piece.
     pub(super) fn end_lease(&mut self, piece: &Piece, end: &End) -> Lease {
         let lease = self.close(piece.lease);
+        if self.is_search(lease.work) && matches!(end, End::Done) && !piece.never_began {
+            self.campaigns.row(lease.campaign).keep_place(lease.worker, self.now);
+        }
         let mut grant = self.grant_by(&lease);
         let is_answered = matches!(end, End::Repeated(_)) || !piece.batch.rechecks.is_empty();
         let is_cut_short = piece.stopped_at.is_some()

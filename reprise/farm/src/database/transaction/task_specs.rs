@@ -129,6 +129,7 @@ impl Transaction<'_> {
             room: (CORPUS_ENTRIES_A_SECOND / self.cores()).clamp(1, CORPUS_ROOM_MAX) as usize,
             replays_one_in: progress.leases as u32,
             head_start,
+            keeps_its_core: progress.width().is_some_and(|width| width < self.cores()),
             sampled: progress.sampled(),
         }
     }
