@@ -27,7 +27,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
-- [Stopping a thread between any two accesses](stopping-between-accesses.md)
+- [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
@@ -86,6 +86,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [The real outages and slowdowns, in the zoo](real-bugs-of-service.md)
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
+- [Precedents and abstract states](precedents-and-states.md)
+- [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
 - [Reaching a system's limits](reaching-limits.md)
 - [The opening of a wide hunt](the-opening-of-a-wide-hunt.md)
@@ -103,6 +105,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One finding for each symptom](one-finding-for-each-symptom.md), which replaced the three above
 - [Telling a story from a trace](telling-a-story.md)
 - [Verifying a fix](verifying-a-fix.md) with variations bred on the old build
+- [Telling a fix from a looser check, and from a window that has moved](changed-checks.md)
+- [`fixed` follows from the results of recorded failures](fixed-is-a-query.md)
 - [Fixed, not fixed or inconclusive](three-verdicts.md)
 - [Shrinking plans that survive no plain removal](shrinking-stubborn-plans.md)
 - [Shrinking on many cores](parallel-triage.md)

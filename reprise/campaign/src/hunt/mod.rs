@@ -8,6 +8,7 @@ mod corpus;
 mod pool;
 mod search;
 
+use crate::guided::Entry;
 use crate::recheck::{EarlierBuilds, LocalRechecker};
 use crate::{Campaign, CampaignId, Error, Grouping, Notice, RecheckTask, State, Throttle};
 use corpus::HuntCorpus;
@@ -65,6 +66,8 @@ pub struct Resources<'a> {
     pub corpus: &'a Path,
     /// Whether to add what the hunt learns to that directory.
     pub saves_corpus: bool,
+    /// The plans of earlier bugs, for the guided search to vary.
+    pub precedents: &'a [Entry],
     /// Gives the build of an earlier campaign, unless it is missing.
     pub builds: &'a dyn Fn(&BuildId) -> Option<Build>,
 }
@@ -132,7 +135,9 @@ fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>,
     if !goal.recheck {
         return Ok(Vec::new());
     }
-    let (tasks, done) = (state.recheck_tasks(build_id, catalog, Some(*id))?, state.rechecks(*id)?);
+    let mut tasks = state.recheck_tasks(build_id, catalog, Some(*id))?;
+    RecheckTask::share_budget(tasks.iter_mut(), goal);
+    let done = state.rechecks(*id)?;
     let is_left = |task: &RecheckTask| done.iter().all(|it| it.id != task.finding.id);
     Ok(tasks.into_iter().rev().filter(is_left).collect())
 }

@@ -96,6 +96,8 @@ impl Kernel {
             wait: Some(Wait::Descheduled),
             wakes_at: NEVER,
             call: None,
+            is_before_call: false,
+            awaited_operand: None,
             held: None,
             work: None,
             robust_list: 0,

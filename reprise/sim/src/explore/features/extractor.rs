@@ -6,11 +6,13 @@ use super::{Detail, Hit, RunFeatures};
 use crate::digest::hash_bytes;
 use crate::expand::{Moment, is_event};
 use crate::explore::cues::Cue;
+use crate::explore::states::Trail;
 use crate::luck::mix;
 use crate::profile::Signal;
 use crate::{Answer, Condition, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
 use reprise_plan::{Actor, Catalog, EventKind, FaultKind, NodeId, Plan, Span, Violation};
 use rustc_hash::{FxHashMap, FxHashSet};
+use std::borrow::Cow;
 
 /// The senders of this many events are remembered. It bounds the memory.
 const EVENTS_MAX: u64 = 1 << 17;
@@ -83,6 +85,8 @@ impl<'a> Extractor<'a> {
         idle_gap: Span,
     ) -> Extractor<'a> {
         let faults = || plan.faults.iter().filter(|it| is_event(it));
+        let wants_facts = signals.contains(&Signal::Facts);
+        let trail = wants_facts.then(|| Trail::new(plan, catalog.nodes, idle_gap * 3));
         Extractor {
             supervisor,
             catalog,
@@ -111,8 +115,13 @@ impl<'a> Extractor<'a> {
             usual_markers: FxHashSet::default(),
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
-            seen: RunFeatures::default(),
+            seen: RunFeatures { trail, ..RunFeatures::default() },
         }
+    }
+
+    /// Has it list the sites that threads visit.
+    pub fn list_visits(&mut self, is_wanted: bool) {
+        self.seen.visits = is_wanted.then(Default::default);
     }
 
     /// What the run has cost so far, in events.
@@ -167,16 +176,20 @@ impl<'a> Extractor<'a> {
         self.hit(Signal::Sequences, mix(before, what));
     }
 
-    /// Returns whether the marker counts, which it does if its node has not had it lately.
-    fn mark(&mut self, marker: u64) -> bool {
+    /// How often the marker has counted, if it does now. It does if its node has not had it lately.
+    fn count_marker(&mut self, marker: u64) -> Option<u32> {
         let (now, idle_gap) = (self.present.at, self.idle_gap);
         let (counts_from, count) = self.node().markers.entry(marker).or_default();
-        if std::mem::replace(counts_from, now + idle_gap) > now {
-            return false;
-        }
+        (std::mem::replace(counts_from, now + idle_gap) <= now).then_some(())?;
         *count += 1;
+        Some(*count)
+    }
+
+    /// Returns whether the marker counts.
+    fn mark(&mut self, marker: u64) -> bool {
+        let (Some(count), now) = (self.count_marker(marker), self.present.at) else { return false };
         // The first and the second occurrence of a marker on a node are different features.
-        if let count @ ..=2 = *count {
+        if count <= 2 {
             self.hit(Signal::Probes, mix(marker, count.into()));
         }
         if self.is_rehearsal && self.is_serving && now < self.calm_at {
@@ -197,6 +210,25 @@ impl<'a> Extractor<'a> {
         }
     }
 
+    /// A kind of message is another feature for each pair of roles.
+    fn hit_message(
+        &mut self,
+        from: NodeId,
+        hash: u64,
+        sent_at: Span,
+        kind: impl FnOnce() -> Cow<'static, str>,
+    ) {
+        let sender = self.present.conditions[from.index()].roles;
+        let feature = mix(hash, u64::from(sender) << 32 | u64::from(self.condition().roles));
+        if !self.listed.contains(&mix(Signal::Messages as u64, feature)) {
+            self.hit_with(
+                Signal::Messages,
+                feature,
+                Detail::Message { from, kind: kind(), sent_at },
+            );
+        }
+    }
+
     fn receives(&mut self, handler: &Handler) {
         let (sent, kind) = (handler.cause.unwrap_or(handler.number), handler.label);
         let kind_hash = hash_bytes(kind.as_bytes());
@@ -205,15 +237,12 @@ impl<'a> Extractor<'a> {
         let outlived_a_process = sent < self.node().booted;
         let is_stale = outlived_a_process || sent < self.gaps.0;
         if let Some(&(sent_at, from)) = self.history.get(sent as usize) {
-            let sender = self.present.conditions[from.index()].roles;
-            let roles = u64::from(sender) << 32 | u64::from(self.condition().roles);
-            let feature = mix(kind_hash ^ u64::from(is_stale), roles);
-            self.hit_with(Signal::Messages, feature, Detail::Message { from, kind, sent_at });
+            self.hit_message(from, kind_hash ^ u64::from(is_stale), sent_at, || kind.into());
         }
         if is_stale {
             self.mark(mix(kind_hash, outlived_a_process.into()));
         } else if self.mark(kind_hash) && self.catalog.message_kinds.iter().any(|it| it == kind) {
-            self.seen.cues.push(Cue::Message(kind));
+            self.seen.cues.push(Cue::Message(kind.into()));
         }
     }
 
@@ -241,7 +270,9 @@ impl Watcher for Extractor<'_> {
     fn restarting(&mut self) {
         self.supervisor.restarting();
         let supervisor = std::mem::replace(&mut self.supervisor, Box::leak(Box::new(())));
+        let lists_visits = self.seen.visits.is_some();
         *self = Extractor::new(supervisor, self.catalog, self.wanted, self.plan, self.idle_gap);
+        self.list_visits(lists_visits);
     }
 
     fn entering(&mut self, handler: &Handler) {
@@ -276,6 +307,7 @@ impl Watcher for Extractor<'_> {
             EventKind::Boot => {
                 self.node().booted = handler.number;
                 self.margins.booted(node);
+                self.seen.trail.iter_mut().for_each(|trail| trail.note_boot(node));
                 self.mark(hash_bytes(handler.label.as_bytes()));
             }
             EventKind::Fault => self.happened(hash_bytes(handler.label.as_bytes())),
@@ -310,6 +342,29 @@ impl Watcher for Extractor<'_> {
     fn shared(&mut self, node: NodeId, site: &str, is_contested: bool) {
         if self.is_node(node) {
             self.seen.sites.push((site.into(), is_contested));
+        }
+    }
+
+    /// These kinds are guesses, and some are only data, so they are no markers for other features.
+    fn streamed(&mut self, [from, to]: [NodeId; 2], kind: &str, [sent_at, at]: [Span; 2]) {
+        if self.is_node(from) && self.is_node(to) {
+            (self.present.node, self.present.at) = (to, at);
+            let hash = hash_bytes(kind.as_bytes());
+            self.hit_message(from, hash, sent_at, || kind.to_owned().into());
+            if self.count_marker(hash).is_some() {
+                self.seen.cues.push(Cue::Message(kind.to_owned().into()));
+            }
+        }
+    }
+
+    fn wants_visits(&self, machine: NodeId) -> bool {
+        // The first start runs much code that never runs again.
+        self.seen.visits.is_some() && self.is_node(machine) && self.present.at >= self.idle_gap
+    }
+
+    fn visited(&mut self, visit: reprise_host::Visit, name: &dyn Fn() -> Option<String>) {
+        if let Some(visits) = &mut self.seen.visits {
+            visits.add(visit, self.present.at, name);
         }
     }
 
@@ -395,6 +450,11 @@ impl Watcher for Extractor<'_> {
         let before = self.present.conditions;
         self.present.conditions[..conditions.len()].copy_from_slice(conditions);
         self.note_role_changes(&before, conditions);
+    }
+
+    fn described(&mut self, status: &dyn Fn(NodeId) -> Option<String>) {
+        let events = self.counts(Signal::Facts).then(|| self.cost());
+        self.seen.trail.iter_mut().for_each(|trail| trail.sample(&self.present, events, status));
     }
 }
 
