@@ -129,7 +129,8 @@ impl Transaction<'_> {
             room: (CORPUS_ENTRIES_A_SECOND / self.cores()).clamp(1, CORPUS_ROOM_MAX) as usize,
             replays_one_in: progress.leases as u32,
             head_start,
-            keeps_its_core: progress.width().is_some_and(|width| width < self.cores()),
+            // Otherwise it has room for a second lease behind each core's.
+            keeps_its_core: progress.width().is_some_and(|width| width < 2 * self.cores()),
             sampled: progress.sampled(),
         }
     }
