@@ -156,6 +156,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Database failover, and disks that cannot be trusted](database-failover.md)
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
+- [Cores that stay with one search](cores-that-stay.md)
 - [A hunt that never ends](a-hunt-that-never-ends.md)
 - [Workers check that the database remembered](checking-that-the-database-remembered.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)

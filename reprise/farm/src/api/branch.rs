@@ -52,7 +52,8 @@ pub struct Source {
     pub repositories: Vec<Repository>,
 }
 
-/// A repository's host and path, such as `example.org:team/ledger`. It is the same over any protocol.
+/// A repository's host and path, such as `example.org:team/ledger`. The protocol does not count, but a
+/// server that has another host or path for each needs `--mirror`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Repository(String);
 

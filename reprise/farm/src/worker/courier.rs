@@ -96,11 +96,26 @@ impl Courier {
     fn deliver(&self, entries: &[Entry]) -> Result<Vec<ExchangeReply>, Error> {
         let sender = self.identity.on_behalf_of(entries[0].contents.key.clone());
         let pieces = Vec::from_iter(entries.iter().flat_map(|it| &it.contents.pieces).cloned());
-        let send = |pieces: &[Piece]| {
-            self.client.exchange(&Exchange { pieces: pieces.into(), ..sender.clone() })
-        };
         // A file of an earlier version may hold more than fits in a request.
-        pieces.chunks(if entries.len() == 1 { 1 } else { LOAD_FILES_MAX }).map(send).collect()
+        let loads =
+            Vec::from_iter(pieces.chunks(if entries.len() == 1 { 1 } else { LOAD_FILES_MAX }));
+        // It can be kept under only one mark, so an empty request then gets a successor for all.
+        let last = (loads.len() > 1).then_some(&[][..]);
+        let (mut replies, mut marks) = (Vec::new(), Vec::new());
+        for pieces in loads.into_iter().chain(last) {
+            // Otherwise the last would be a dead worker's farewell.
+            let sender = if pieces.is_empty() { &self.identity } else { &sender };
+            let exchange =
+                Exchange { pieces: pieces.into(), marks: marks.clone(), ..sender.clone() };
+            let reply = self.client.exchange(&exchange)?;
+            if !reply.forgotten.is_empty() {
+                return Err(Error::Setup("the database has lost a part of it".into()));
+            }
+            marks = reply.mark.map_or(marks, |successor| vec![successor]);
+            marks.extend(reply.acknowledgements.iter().map(|acknowledged| acknowledged.mark));
+            replies.push(reply);
+        }
+        Ok(replies)
     }
 
     /// Forgets the files that the replies acknowledge, once the farm has their builds.
@@ -119,7 +134,7 @@ impl Courier {
         }
     }
 
-    /// The latest mark of a file's failures, if it has any, or why it must be kept.
+    /// The mark that stands for a file's failures, if it has any, or why it must be kept.
     fn mark_of(
         &self,
         file: &Path,
@@ -142,9 +157,9 @@ impl Courier {
             if let Some(build) = &acknowledgement.missing_build {
                 uploads.entry(build.clone()).or_insert_with(|| self.upload(build, file)).clone()?;
             }
-            mark = mark.max(Some(acknowledgement.mark));
+            mark = Some(acknowledgement.mark);
         }
-        Ok(mark)
+        Ok(replies.last().and_then(|reply| reply.mark).or(mark))
     }
 
     /// Gives the farm a build from the cache that is beside a spool's file.
