@@ -19,3 +19,7 @@ The first 256 failing short runs of a failure type are recorded. Then one in eig
 A failure is left out only if its symptom is already a finding of this campaign, so no verdict changes. A second bug with the same words may be missed until the first is fixed, and the next commit's hunt starts afresh.
 
 Reference seeds are never sampled. If a million fail, the campaign ends as before, and a second goes on with short runs alone.
+
+## A trial
+
+The Raft example with `vote-not-saved` was followed with `--guided` on three cores, once. It recorded 293 failing short runs in its first 72 core-seconds, and 63 in the next 155, while the database stayed at 11 MB. A large farm was not tried.
