@@ -2,7 +2,7 @@
 
 use crate::kernel::{Kernel, Running};
 use crate::{EntryId, Image, Stack, User};
-use reprise_host::{Event, Host, Node, NodeId, SocketId};
+use reprise_host::{Event, Host, Node, NodeId, SocketId, Span};
 use std::collections::BTreeMap;
 
 /// How to start a process.
@@ -73,6 +73,11 @@ impl Process {
     /// Ends the connections that it has accepted, as if their clients had gone away.
     pub fn close_clients(&mut self, host: &mut dyn Host) {
         Running::handle(&mut self.0, host, |running| running.close_clients());
+    }
+
+    /// From now on, has some of its threads run up to this much late after a wait.
+    pub fn set_lateness(&mut self, most: Span) {
+        self.0.lateness_max = most.as_micros() * 1_000;
     }
 
     /// Kills the commands with this tag, and all that they have started.
