@@ -27,6 +27,7 @@ Each is a default hunt of up to 120 core-seconds, on a busy machine with 32 core
 | MariaDB 10.11 | 3 of 4 have a finding | No flush at a commit | 20, 24, 31 |
 
 MariaDB's findings were `stale read` and `sh does not stop`. We traced one of the first: during a disk stall a read saw a write that had not been acknowledged, and a crash undid it.
-So a commit is visible before it is durable. The second was not traced.
+So a commit is visible before it is durable. In a run with the second, the server was asked to stop while it started. Its main thread then waited for ever in `init_slave`, and its manager thread for work.
+That looks like a hang of its own. Neither was reproduced on real Linux.
 
 The gain of reading back was not measured by itself on a real system.
