@@ -7,18 +7,19 @@ mod visit;
 
 use crate::checks::computations::Computations;
 use crate::checks::departures::Departures;
+use crate::checks::dependencies::Dependencies;
 use crate::checks::exits::Exits;
 use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
 use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
+use crate::clients::{self, READ_BACK, ReadyMade};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;
-use crate::node::{Pending, ProgramNode};
+use crate::node::{CLIENT_LATENESS, Pending, ProgramNode};
 use crate::pack::trial;
 use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
-use crate::redis;
 use crate::runbook::{Guest, OPERATOR};
 use crate::unused::UnusedInput;
 use reprise::history::Recorder;
@@ -47,13 +48,16 @@ pub struct Programs {
     liveness: Liveness,
     /// Set if the run has passed the check of liveness, which then need not be made again.
     is_live: bool,
+    is_calm: bool,
+    client_lateness: Span,
     /// Whether the plan holds the clients back, so that they are not to blame for doing little.
     is_held_back: bool,
     readiness: Readiness,
-    redis: Option<RegisterClients>,
+    ready_made: Option<RegisterClients>,
     settings: BTreeMap<String, u64>,
     log_lines: u64,
     departures: Departures,
+    dependencies: Dependencies,
     visit: visit::Visit,
     /// Whether what is being observed comes from the operator's tool, which goes by its target's name.
     is_from_tool: bool,
@@ -80,22 +84,25 @@ impl System for Programs {
             // This rules out findings that ext4 and XFS cannot give, so turn it on if you run only on
             // those. It is off because btrfs can give them. See journal/real-servers-checked.md.
             setting("names_keep_order", 0, 0, 1),
-            // The profile turns the next three on. They are off here so that a saved plan which names
+            // The profile turns the next four on. They are off here so that a saved plan which names
             // none keeps its meaning. See journal/whole-sectors.md, journal/readiness.md and
             // journal/proof-of-success.md.
             setting("blocks_keep_order", 0, 0, 1),
             setting(WAIT_FOR_SERVICE, 0, 0, 1),
             setting(stops::AWAIT_STOPS, 0, 0, 1),
+            setting(READ_BACK, 0, 0, 1),
             // Only the driver turns this on, for one run. See journal/doubted-failures.md.
             setting(Departure::WATCH_FOR_SET_UP, 0, 0, 1),
             setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
+            setting(composer::AT_ONCE, 0, 0, composer::AT_ONCE_MAX),
+            setting(CLIENT_LATENESS, 0, 0, 1_000_000),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
             name: &description.name,
             nodes: description.nodes,
             roles: &loaded().roles,
-            operations: redis::operations(description.redis.as_ref()),
+            operations: description.ready_made.as_ref().map_or(&[], ReadyMade::operations),
             properties: &loaded().properties,
             settings: [&usual_settings[..], &description.settings].concat(),
             reference_profile: &description.profile,
@@ -125,13 +132,9 @@ impl System for Programs {
 
     fn new(setup: &Setup<'_>) -> Result<Programs, PlanError> {
         let description = &loaded().description;
-        let redis = description.redis.as_ref().map(|redis| {
-            let nodes = redis.nodes.unwrap_or(description.nodes);
-            RegisterClients::new(setup, nodes)
-                .speaking(redis::encode, redis::parse)
-                .with_outputs(redis::output_of)
-        });
-        let composer = Composer::new(setup.settings[composer::SCHEDULE]);
+        let ready_made = description.ready_made.as_ref().map(|clients| clients.start(setup));
+        let composer =
+            Composer::new(setup.settings[composer::SCHEDULE], setup.settings[composer::AT_ONCE]);
         let readiness = Readiness::new(setup, composer.is_setting_up());
         let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
         Ok(Programs {
@@ -151,14 +154,17 @@ impl System for Programs {
             stray_lines: StrayLines::default(),
             liveness: Liveness::new(setup),
             is_live: false,
+            is_calm: false,
+            client_lateness: Span::micros(setup.settings[CLIENT_LATENESS]),
             is_held_back: setup.workload.choices.only.is_some(),
             readiness,
             departures: Departures::default(),
+            dependencies: Dependencies::default(),
             visit: visit::Visit::default(),
             is_from_tool: false,
             proofs: Proofs::default(),
             deferred: Vec::new(),
-            redis,
+            ready_made,
             settings: setup.settings.clone(),
             log_lines: 0,
             coverage: BTreeMap::new(),
@@ -218,9 +224,9 @@ impl System for Programs {
         if Guest::watch(&mut self.pending.borrow_mut().guest, clients, &event) {
             return Ok(());
         }
-        if let Some(redis) = &mut self.redis {
-            redis.drive(clients, &event);
-            if redis.has_success() {
+        if let Some(ready_made) = &mut self.ready_made {
+            ready_made.drive(clients, &event);
+            if ready_made.has_success() {
                 self.note_success(clients);
             } else if self.readiness.wants_read(clients, &event) {
                 let read = Arrival {
@@ -230,10 +236,11 @@ impl System for Programs {
                     directed: None,
                     shape: None,
                 };
-                redis.drive(clients, &ClientEvent::Arrival(read));
+                ready_made.drive(clients, &ClientEvent::Arrival(read));
             }
         }
         let checked = self.readiness.drive(clients, &event);
+        self.is_calm |= matches!(event, ClientEvent::Calm);
         self.release_those_who_wait();
         if matches!(event, ClientEvent::Calm) && self.is_judged_by_test_commands() {
             let composer = &mut self.pending.borrow_mut().composer;
@@ -249,8 +256,9 @@ impl System for Programs {
             }
         }
         let Err(never_ready) = checked else { return Ok(()) };
-        bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready)))
-            .map_err(|violation| self.departures.judge(clients, violation))
+        bug_first(self.check_so_far(clients), || Err(self.with_cause(never_ready))).map_err(
+            |violation| self.dependencies.put_aside(self.departures.judge(clients, violation)),
+        )
     }
 
     fn is_ready(&self) -> bool {
@@ -268,6 +276,8 @@ impl System for Programs {
     fn lengthen_calm(&mut self, world: &dyn Inspector) -> Option<Span> {
         if self.pending.borrow().visited.is_some() {
             return self.visit.more_time();
+        } else if self.dependencies.have_crashed() && self.check_liveness(world).is_err() {
+            return None;
         }
         let is_ending = self.pending.borrow().final_phase.is_some();
         let for_clients = if is_ending {
@@ -288,6 +298,9 @@ impl System for Programs {
         let visited = self.pending.borrow().visited;
         if let Some(visited) = visited.filter(|_| !visit::halts(&seen)) {
             return self.observe_during_visit(world, visited, seen);
+        }
+        if !self.is_from_tool {
+            self.ready_made.iter_mut().for_each(|clients| clients.observe(world, &seen));
         }
         let checked = self.check(world, seen);
         self.release_those_who_wait();
@@ -346,7 +359,7 @@ impl System for Programs {
     fn service(&self) -> Option<reprise::Service> {
         let promise = loaded().description.service.as_ref()?;
         let mut operations = self.history.operations();
-        operations.extend(self.redis.iter().flat_map(RegisterClients::operations));
+        operations.extend(self.ready_made.iter().flat_map(RegisterClients::operations));
         Some(promise.service(operations))
     }
 
@@ -358,7 +371,8 @@ impl System for Programs {
 
     /// The disks that a restore has emptied count as damaged until the system takes writes again.
     fn survives_now(&self, world: &dyn Inspector, damage: &[Damage]) -> Survival {
-        let has_served = |since: &Span| self.redis.iter().any(|it| it.has_written_since(*since));
+        let has_served =
+            |since: &Span| self.ready_made.iter().any(|it| it.has_written_since(*since));
         let is_mended = |damage: &Damage| {
             world.allowed_losses().iter().any(|loss| {
                 let until = loss.until.filter(has_served);
@@ -369,7 +383,7 @@ impl System for Programs {
     }
 
     fn last_progress(&self) -> Option<Span> {
-        self.redis.as_ref()?.last_progress()
+        self.ready_made.as_ref()?.last_progress()
     }
 
     fn departures(&self) -> Vec<Departure> {
@@ -381,8 +395,8 @@ impl System for Programs {
     }
 
     fn stats(&self, stats: &mut BTreeMap<String, u64>) {
-        if let Some(redis) = &self.redis {
-            redis.stats(stats);
+        if let Some(ready_made) = &self.ready_made {
+            ready_made.stats(stats);
         }
         self.history.stats(stats);
         stats.extend(self.coverage.clone());
@@ -395,7 +409,7 @@ impl System for Programs {
     }
 
     fn describe_stream(bytes: &[u8]) -> String {
-        let text = redis::describe(bytes).unwrap_or_else(|| describe_bytes(bytes));
+        let text = clients::describe_redis(bytes).unwrap_or_else(|| describe_bytes(bytes));
         match text.char_indices().nth(DESCRIBED_CHARACTERS) {
             Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
             None => text,
@@ -444,8 +458,10 @@ fn describe_bytes(bytes: &[u8]) -> String {
 impl Programs {
     /// Lets machines and test commands start, if what they wait for has happened.
     fn release_those_who_wait(&mut self) {
-        let Pending { unready, composer: Composer { phase, .. }, .. } =
+        let Pending { unready, composer: Composer { phase, .. }, client_lateness, .. } =
             &mut *self.pending.borrow_mut();
+        let is_late = self.readiness.is_ready() && !self.is_calm;
+        *client_lateness = if is_late { self.client_lateness } else { Span::ZERO };
         if !unready.is_empty() {
             *unready = self.readiness.awaited_machines();
         }
@@ -457,7 +473,7 @@ impl Programs {
     /// With no history, it is the template's own commands that show recovery.
     fn is_judged_by_test_commands(&self) -> bool {
         !loaded().description.test_commands.is_empty()
-            && self.redis.is_none()
+            && self.ready_made.is_none()
             && self.history.history().calls().is_empty()
             && loaded()
                 .description
@@ -475,7 +491,7 @@ impl Programs {
 
     fn check_histories(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
         bug_first(self.history.check_so_far(world), || {
-            self.redis.as_mut().map_or(Ok(()), |it| it.check_so_far(world))
+            self.ready_made.as_mut().map_or(Ok(()), |it| it.check_so_far(world))
         })
     }
 
@@ -495,7 +511,7 @@ impl Programs {
         }
         self.liveness.had_faults = !world.fired_faults().is_empty();
         self.liveness.length = world.since_boot();
-        self.redis.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
+        self.ready_made.as_ref().map_or(Ok(()), |it| it.check_liveness())?;
         self.liveness.check(&self.history)
     }
 
@@ -523,6 +539,6 @@ impl Programs {
 
     fn with_caveats(&mut self, world: &dyn Inspector, mut violation: Violation) -> Violation {
         violation.evidence.extend(disk_model::assumptions(world, &self.settings));
-        self.departures.judge(world, violation)
+        self.dependencies.put_aside(self.departures.judge(world, violation))
     }
 }
