@@ -70,4 +70,5 @@ The SDKs' guidance and the tips for roles and settings were not measured either.
 ## `verify`
 
 An edit moves instructions, so an exact site would pass any edit for a fix. Variations use `FUNCTION+*` on both builds, which favours neither. Jittering the offset was rejected, since variations would adapt to the old build's layout.
-If no run of the new build stalls in that function, the verdict is inconclusive. An edit that moves the race elsewhere, and keeps the function, can still pass.
+That was not enough: an edit that moved the race into a new function, and kept the old one, passed for a fix. So half of the variations stall at `*+*`, which names no code, and only those count towards `fixed`.
+The price is that a true fix in a large program is inconclusive. Sweeping the functions that differ between the two builds would decide it, since a window that remains lies partly in one of them. That is not built.

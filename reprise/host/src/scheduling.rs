@@ -143,6 +143,8 @@ pub enum StallSite<'a> {
     Instruction(&'a str, u64),
     /// `FUNCTION+*`: one of a function's accesses to memory, which luck picks.
     Function(&'a str),
+    /// `*+*`: an access to memory anywhere in the program's own code, which luck picks.
+    AnyInstruction,
     /// `CALL`: one of the [`IO_CALLS`], from anywhere. `CALL#STACK` adds a hash of the calling functions.
     Call(&'a str, Option<u32>),
     /// `*`: any of those calls.
@@ -155,7 +157,9 @@ impl<'a> StallSite<'a> {
         if let Some((name, offset)) = split_site(site) {
             return (!name.is_empty()).then_some(StallSite::Instruction(name, offset));
         }
-        if let Some(name) = site.strip_suffix("+*") {
+        if site == "*+*" {
+            return Some(StallSite::AnyInstruction);
+        } else if let Some(name) = site.strip_suffix("+*") {
             return (!name.is_empty()).then_some(StallSite::Function(name));
         }
         let (call, stack) = match site.split_once('#') {
@@ -166,7 +170,15 @@ impl<'a> StallSite<'a> {
         IO_CALLS.contains(&call).then_some(StallSite::Call(call, stack))
     }
 
-    /// The nearest site that means the same after an edit, unless this one does.
+    /// The site of this sort that names no code, so that no edit can move a race away from it.
+    pub fn anywhere(self) -> &'static str {
+        match self {
+            StallSite::Call(..) | StallSite::AnyCall => "*",
+            _ => "*+*",
+        }
+    }
+
+    /// The nearest site that outlasts a small edit, unless this one does.
     pub fn in_any_build(self) -> Option<String> {
         match self {
             StallSite::Instruction(name, _) => Some(alloc::format!("{name}+*")),

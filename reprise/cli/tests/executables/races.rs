@@ -151,9 +151,22 @@ fn a_kill_during_a_stall_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
         .replace("check_change", "check")
         .replace("int main(", "__attribute__((noinline)) int serve(")
         + "int main(int count, char **arguments) { return serve(count, arguments); }";
-    workdir.write("applied.c", &renamed);
-    compile(&workdir, "applied.c");
-    assert!(!workdir.command(&format!("verify {id}")).output().unwrap().status.success());
+    assert_eq!(verdict_with(renamed, 1), "not_fixed");
+    // This one moves the race into a new function, and both of the old ones still run.
+    let [start, end] =
+        ["state.number++;", "state.applied++;"].map(|step| source.find(step).unwrap());
+    let race = source[start..end].replace("check_change();", "checked++;");
+    let change =
+        format!("__attribute__((noinline)) void change(void) {{ {race} state.applied++; }}\n");
+    let refactored = format!(
+        "{}change(), check_change(), checked++;{}",
+        &source[..start],
+        &source[end..].replacen("state.applied++;", "", 1)
+    );
+    assert_eq!(
+        verdict_with(refactored.replace("int main(", &(change + "int main(")), 1),
+        "not_fixed"
+    );
     describe(&workdir, &["fixed"]);
     assert_eq!(verdict_with(source, 0), "fixed");
 }

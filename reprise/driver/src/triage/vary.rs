@@ -7,7 +7,7 @@
 use crate::runner::Run;
 use crate::triage::timeline;
 use reprise_plan::{
-    Action, Burst, Catalog, Fault, Happening, NodeId, Plan, Seed, Span, StallSite, Target, salted,
+    Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, StallSite, Target, salted,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -147,23 +147,23 @@ pub(crate) fn with_capped_load(mut varied: Plan, original: &Plan) -> Plan {
     varied
 }
 
-/// Lets access stalls find their own sites, throughout the run, and site stalls strike anywhere in their
-/// functions. An edit moves the instructions that they name, and a plan that then stalls nothing would
-/// pass for a fix.
+/// Lets access stalls find their own sites, throughout the run. An edit moves the instructions that they
+/// name, and a plan that then stalls nothing would pass for a fix. Site stalls strike anywhere in their
+/// functions, which soon shows a bug that is still there, or in half of the plans anywhere at all.
 pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
-    // A fault that waits for a stall would follow only the first of several.
-    let is_awaited =
-        |fault: &Fault| fault.on.iter().any(|on| on.after == Some(Happening::SiteStall));
-    let stalls = if plan.faults.iter().any(is_awaited) { 1 } else { STALLS_PER_FORGOTTEN_SITE };
-    let mut added = Vec::new();
+    // A kill would fall within only the first of several stalls.
+    let is_kill = |fault: &Fault| matches!(fault.action, Action::Crash | Action::PowerLoss);
+    let stalls = if plan.faults.iter().any(is_kill) { 1 } else { STALLS_PER_FORGOTTEN_SITE };
+    let (strikes_anywhere, mut added) = (KeyedRng::new(plan.luck, 0).one_in(2), Vec::new());
     for fault in &mut plan.faults {
-        if let Action::SiteStall(site) = &mut fault.action
-            && let Some(vague) = StallSite::parse(site).and_then(StallSite::in_any_build)
+        if let Action::SiteStall(name) = &mut fault.action
+            && let Some(site) = StallSite::parse(name)
         {
-            *site = vague;
+            let (vague, anywhere) = (site.in_any_build(), site.anywhere());
+            let copies = if vague.is_some() { 1..stalls } else { 0..0 };
+            *name = if strikes_anywhere { anywhere.into() } else { vague.unwrap_or(name.clone()) };
             added.extend(
-                (1..stalls)
-                    .map(|copy| Fault { salt: fault.salt.wrapping_add(copy), ..fault.clone() }),
+                copies.map(|copy| Fault { salt: fault.salt.wrapping_add(copy), ..fault.clone() }),
             );
         }
         if let Action::AccessStall { sites, .. } = &mut fault.action
@@ -175,6 +175,15 @@ pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
     }
     plan.faults.extend(added);
     plan
+}
+
+/// Whether a plan stalls a thread in code that it names. If that passes after an edit, the race may only
+/// have moved elsewhere.
+pub(crate) fn names_code(plan: &Plan) -> bool {
+    plan.faults.iter().any(|fault| {
+        matches!(&fault.action, Action::SiteStall(name)
+            if StallSite::parse(name).is_some_and(|site| site.anywhere() != name))
+    })
 }
 
 /// The numbers of calls that a plan's faults let pass before they fire.

@@ -51,6 +51,7 @@ pub(crate) use proc_machine::{ProcEntry, is_missing_from_proc};
 pub use programs::interpreter_of;
 pub(crate) use programs::{FIRST_LINE_BYTES_MAX, Runnable};
 pub use signals::signal_number;
+pub(crate) use stacks::is_runtime;
 pub(crate) use system_info::{MEMORY_BYTES, PROCESSORS};
 pub(crate) use time::{Clock, NEVER, Timer, timespec};
 pub(crate) use users::UNCHANGED;

@@ -190,7 +190,7 @@ fn is_library(function: &str, source: Option<&str>) -> bool {
 
 /// Whether a function of a file belongs to a language, and not to a program. Nearly every stall in one
 /// has the same effect as a stall in its caller.
-pub(super) fn is_runtime(file: &str, function: &str) -> bool {
+pub(crate) fn is_runtime(file: &str, function: &str) -> bool {
     let package = function.split(['.', '/']).next().unwrap_or_default();
     SYSTEM_FILES.iter().chain(&INTERPRETERS).any(|start| file.starts_with(start))
         || is_library(function, None)

@@ -3,10 +3,16 @@
 use super::Executable;
 use super::elf::Elf;
 use super::functions::Function;
+use crate::kernel::is_runtime;
 use crate::memory::may_access_shared_memory;
 use iced_x86::{Decoder, DecoderOptions, Instruction};
 use reprise_host::StallSite;
 use std::sync::atomic::Ordering::Relaxed;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const FUNCTIONS_PER_TRAP: usize = 256;
+/// Many functions belong to a language's runtime, or use no memory.
+const DRAWS_PER_TRAP: u64 = 16;
 
 impl Executable {
     /// The addresses of such traps. There are none where a trap might change what the program does.
@@ -22,18 +28,34 @@ impl Executable {
                 self.sites_named(name, offset).into_iter().filter_map(with_byte).collect()
             }
             StallSite::Function(name) => {
-                let any_access = |start: u64| {
-                    let mut accesses = self.instructions_around(start);
-                    accesses.retain(may_access_shared_memory);
-                    accesses.get(luck.checked_rem(accesses.len() as u64)? as usize).copied()
-                };
-                self.sites_named(name, 0).into_iter().filter_map(any_access).collect()
+                let starts = self.sites_named(name, 0).into_iter();
+                starts.filter_map(|start| self.any_access(start, luck)).collect()
             }
+            StallSite::AnyInstruction => self.accesses_anywhere(luck),
             StallSite::Call(..) | StallSite::AnyCall => Vec::new(),
         };
         let traps = instructions.iter().filter_map(|instruction| self.runs_at(instruction.ip()));
         let is_plain_code = |&address: &u64| self.is_stub(address) || self.is_plain_code(address);
         traps.filter(is_plain_code).collect()
+    }
+
+    fn any_access(&self, function: u64, luck: u64) -> Option<Instruction> {
+        let mut accesses = self.instructions_around(function);
+        accesses.retain(may_access_shared_memory);
+        accesses.get(luck.checked_rem(accesses.len() as u64)? as usize).copied()
+    }
+
+    /// Most of a large program never runs, so it gets more of them.
+    fn accesses_anywhere(&self, luck: u64) -> Vec<Instruction> {
+        let functions = &self.functions.0;
+        let count = functions.len().div_ceil(FUNCTIONS_PER_TRAP);
+        let drawn = (0..count as u64 * DRAWS_PER_TRAP).filter_map(|draw| {
+            let luck = xxh3_64_with_seed(&draw.to_le_bytes(), luck);
+            let start = functions[luck as usize % functions.len()].range.start;
+            (!is_runtime(&self.name, &self.function_name(start))).then_some(())?;
+            self.any_access(start, luck >> 32)
+        });
+        drawn.take(count).collect()
     }
 
     /// Those of the function at an address. A trap must be at the start of one, or would make it another.

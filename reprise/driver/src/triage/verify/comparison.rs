@@ -10,6 +10,7 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::origin::is_same_run;
 use crate::triage::parallel::run_all;
+use crate::triage::vary::names_code;
 use crate::triage::{Counts, Difference, FailureType, Oracle, Pair, TriageError, compare};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
@@ -237,7 +238,9 @@ impl<'a> Comparison<'a> {
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
         let mut counts = Counts::default();
-        for Trial { before, after, .. } in &self.trials[1..] {
+        for Trial { before, after, .. } in
+            self.trials[1..].iter().filter(|trial| !names_code(&trial.plan))
+        {
             counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
         }
         let is_identified = self.original.is_some();

@@ -5,7 +5,7 @@ use super::comparison::{CATCHES_NEEDED, Comparison, Observed};
 use crate::runner::Run;
 use crate::triage::Oracle;
 use crate::triage::failed_run::probes;
-use reprise_plan::{Action, Catalog, FailureKind, FaultKind, Outcome, Plan};
+use reprise_plan::{Catalog, FailureKind, FaultKind, Outcome, Plan};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// The checks of the broken property that many of the old build's runs have made, and none yet of the
@@ -50,30 +50,28 @@ impl Comparison<'_> {
         check.or_else(|| self.withheld_fault()).or_else(|| self.lost_aim())
     }
 
-    /// A site or a stream's kind of message at which many catches had a fault strike, and no run of the
+    /// A stream's kind of message at which many catches had a fault strike, and no run of the
     /// new build does. An edit may have only renamed it.
     fn lost_aim(&self) -> Option<String> {
         fn struck<'a>(plan: &'a Plan, side: &Option<Observed>) -> BTreeSet<&'a String> {
             let outcome = side.as_ref().and_then(|side| side.run.outcome.as_ref());
             let faults = plan.faults.iter().zip(outcome.into_iter().flat_map(|run| &run.faults));
-            let aims = faults.filter(|(_, effect)| effect.count > 0).flat_map(|(fault, _)| {
-                let site =
-                    if let Action::SiteStall(site) = &fault.action { Some(site) } else { None };
-                fault.stream_kinds().chain(site)
-            });
+            let aims = faults
+                .filter(|(_, effect)| effect.count > 0)
+                .flat_map(|(fault, _)| fault.stream_kinds());
             aims.collect()
         }
         let mut catches = BTreeMap::<&String, usize>::new();
         for trial in self.trials.iter().filter(|trial| trial.is_catch()) {
             struck(&trial.plan, &trial.before)
                 .into_iter()
-                .for_each(|site| *catches.entry(site).or_default() += 1);
+                .for_each(|kind| *catches.entry(kind).or_default() += 1);
         }
-        for site in self.trials.iter().flat_map(|trial| struck(&trial.plan, &trial.after)) {
-            catches.remove(site);
+        for kind in self.trials.iter().flat_map(|trial| struck(&trial.plan, &trial.after)) {
+            catches.remove(kind);
         }
-        let (site, _) = catches.into_iter().find(|&(_, count)| count >= CATCHES_NEEDED / 2)?;
-        Some(format!("a fault at `{site}`, which no run reaches"))
+        let (kind, _) = catches.into_iter().find(|&(_, count)| count >= CATCHES_NEEDED / 2)?;
+        Some(format!("a fault at `{kind}`, which no run reaches"))
     }
 
     /// The broken assertion, if it has to be reached and no run of the new build does so.
