@@ -140,6 +140,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 
 - [Input that is not acted on](input-that-is-not-acted-on.md), [proof of success](proof-of-success.md) and [doubted failures](doubted-failures.md)
 - [Ready-made clients](ready-made-clients.md), [the pace of a run](pace.md) and [crashes in dependencies](crashes-in-dependencies.md)
+- [Twelve known bugs of etcd and HashiCorp Raft](twelve-outside-bugs.md)
 - [What a second system taught](second-system.md)
 - [A first system, from the documents alone](a-newcomers-first-system.md)
 - [Simulations as tests, and other people's log lines](tests-and-logging.md)
