@@ -96,3 +96,10 @@ Replacing that hash for every crate was rejected: a fork and its original can sh
 | **Counted functions that the build still has** | 46% | 2.3 MB | It depends on how much the compiler inlines, which varies less. |
 
 None of them sees a function whose body has changed under the same name.
+
+## One source, two IDs
+
+With fresh counts, two optimised builds of one source got different IDs in one of four runs of the test that compares them. Their code, data and debug information were the same, and so was the order of their symbols.
+They differed only in the hash that LLVM adds to the names of one module, and in the linker's ID, which covers those names. We did not find out why that hash differs.
+
+An optimised build now has those hashes removed, and no linker's ID. LLVM can also name by source file in place of the hash, but demanglers do not strip that suffix, so it would show in every backtrace.

@@ -10,7 +10,7 @@ use super::tracer::{self, Traced};
 use super::training::{COUNTS, Counts};
 use super::workspace::{TARGET, Workspace};
 use super::{BuildError, Mode, Source, cpuid, functions, generators, patched, sources};
-use super::{stable_names, unportable};
+use super::{module_hashes, stable_names, unportable};
 use cargo_config2::Config;
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -120,6 +120,10 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
         }
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
+        if source.mode == Mode::Optimised {
+            let no_symbols = || BuildError::Workspace(format!("{} has no symbols", path.display()));
+            executable = module_hashes::remove(&executable).ok_or_else(no_symbols)?;
+        }
         sources::append(&mut executable, &workspace.package, &inputs, &names);
         // A build script may write the same source each time, which a second attempt shows.
         let is_unsettled = |(input, edit): &(PathBuf, Edit)| {
@@ -209,6 +213,7 @@ fn cargo(
     let wrap = |name| format!(",--undefined={name},--wrap={name}");
     let wraps: String = workspace.wrapped.iter().map(wrap).collect();
     cargo.arg("--").arg(format!("-Clink-arg=-Wl,--undefined=reprise_stop{wraps}"));
+    cargo.args((source.mode == Mode::Optimised).then_some(module_hashes::LINKER_FLAG));
     cargo.stdout(Stdio::null());
     cargo.stderr(if source.show_progress { Stdio::inherit() } else { Stdio::piped() });
     cargo

@@ -12,6 +12,7 @@ mod functions;
 mod generators;
 mod git;
 mod id;
+mod module_hashes;
 mod patch;
 mod patch_check;
 mod patched;
