@@ -91,6 +91,19 @@ pub struct Remaining {
     pub plan: Plan,
     /// What shrinking made of it, if it is the finding's own shrunk plan.
     pub shrunk: Option<Box<ShrunkFailure>>,
+    /// In a hunt with a base, the plans of all these runs, as far as there is room. Each needs a receipt.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub plans: Vec<(Seed, Plan)>,
+}
+
+impl Remaining {
+    /// A recheck is stored and sent as one record, so [`Remaining::plans`] takes no more once it has this much.
+    const PLAN_BYTES_MAX: usize = 1 << 20;
+
+    /// Whether [`Remaining::plans`] had no room for some of the runs.
+    pub fn lacks_plans(&self) -> bool {
+        (1..self.count.saturating_add(self.variations)).contains(&(self.plans.len() as u64))
+    }
 }
 
 impl Recheck {
@@ -170,6 +183,10 @@ impl Recheck {
         // A recorded failure is the better example, since the user can name it.
         if alike.count == 0 && more.count > 0 && alike.shrunk.is_none() {
             std::mem::swap(alike, &mut more);
+        }
+        let bytes: usize = alike.plans.iter().map(|(_, plan)| task::size_of_plan(plan)).sum();
+        if bytes < Remaining::PLAN_BYTES_MAX {
+            alike.plans.append(&mut more.plans);
         }
         alike.count = alike.count.saturating_add(more.count);
         alike.variations = alike.variations.saturating_add(more.variations);

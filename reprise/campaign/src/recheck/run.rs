@@ -406,7 +406,8 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         });
         let seed = if let Source::Sample(Some(seed)) = source { seed } else { failure_id(&plan) };
         let count = u64::from(matches!(source, Source::Sample(_)));
-        let this = Remaining { count, variations: 1 - count, seed, failure, plan, shrunk };
+        let plans = Vec::from_iter(self.goal.base.is_some().then(|| (seed, plan.clone())));
+        let this = Remaining { count, variations: 1 - count, seed, failure, plan, shrunk, plans };
         let has_room = is_own || self.recheck.remaining.len() < Recheck::SYMPTOMS_MAX;
         self.recheck.add_remaining(this, has_room);
         is_own

@@ -72,7 +72,7 @@ impl OldRecheck {
         let upgrade = |OldRemaining { count, variations, seed, failure, plan }| {
             let plan = plan.or_else(|| Some(earlier?.plan.clone()));
             let plan = plan.unwrap_or_else(|| Finding::missing_plan(seed));
-            Remaining { count, variations, seed, failure, plan, shrunk: None }
+            Remaining { count, variations, seed, failure, plan, shrunk: None, plans: Vec::new() }
         };
         Recheck {
             reproduced_as,

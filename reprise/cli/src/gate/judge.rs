@@ -120,6 +120,8 @@ impl<'a> Judge<'a> {
         for remaining in self.report.rechecks.iter().flat_map(|recheck| &recheck.remaining) {
             let of_symptom = failures.entry(plain_type(&remaining.failure)).or_default();
             of_symptom.push((remaining.seed, Some(remaining.plan.clone())));
+            let others = remaining.plans.iter().filter(|(_, plan)| *plan != remaining.plan);
+            of_symptom.extend(others.map(|(seed, plan)| (*seed, Some(plan.clone()))));
         }
         for (finding, seeds) in &self.findings {
             let others = seeds.iter().filter(|seed| !finding.sample.contains(seed));
@@ -195,6 +197,11 @@ impl<'a> Judge<'a> {
             if !has_look_alike {
                 self.blame(symptom, failing, unexcused, is_apart)?;
             }
+            return Ok(false);
+        }
+        let mut rechecked = self.report.rechecks.iter().flat_map(|recheck| &recheck.remaining);
+        if rechecked.any(|runs| runs.lacks_plans() && plain_type(&runs.failure) == *symptom) {
+            self.record(symptom, &failures[0], Attribution::undecided(Doubt::NotKept))?;
             return Ok(false);
         }
         let can_pass = matches!(symptom.kind, FailureKind::Violation | FailureKind::Nondeterminism);

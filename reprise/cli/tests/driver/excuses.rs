@@ -325,3 +325,36 @@ fn a_crash_has_the_probes_that_its_handler_reached_after_its_process_had_ended()
     let [probe] = run.unwrap().probes_at_death.unwrap()[..] else { panic!("not one probe") };
     assert_eq!(catalog.probes[probe].name, "lottery.restarted");
 }
+
+/// The status of a gate after a finding with three failures, the first of which is its example. The one at the
+/// place `old` fails on both builds, and the one at `new` only on the change, in other words.
+fn gate_with_recorded_failures(old: u64, new: Option<u64>) -> i32 {
+    let workdir = Workdir::new();
+    // Variations favour the ends of the range.
+    let is_inner = |seed| (100..9_900).contains(&workdir.lot(seed));
+    let start = (0..).find(|&seed| (seed..seed + 3).all(is_inner)).unwrap();
+    let bug = |place: u64, summary: &str| {
+        let lot = workdir.lot(start + place);
+        format!("{lot}..{}/1/fresh_reads/stale/{summary}", lot + 1)
+    };
+    let first = workdir.plant("first", &["0..10000/1/fresh_reads/stale/It is old."]);
+    workdir.json(1, &format!("hunt {first} --seeds {start}..{} -j1", start + 3));
+    let old = bug(old, "It is old.");
+    let new = new.map(|place| bug(place, "A cache has kept a reply for too long."));
+    workdir.plant("base", &[&old]);
+    let head = workdir.plant("head", &Vec::from_iter(new.as_deref().into_iter().chain([&*old])));
+    workdir.run(&format!("hunt {head} --seeds 900..901 --base ./base -j2")).status()
+}
+
+#[test]
+fn each_failure_of_a_recheck_needs_a_receipt_of_its_own() {
+    for (old, new, status) in [(1, Some(2), 1), (2, Some(1), 1), (1, Some(0), 1), (1, None, 0)] {
+        assert_eq!(gate_with_recorded_failures(old, new), status, "{old} {new:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the gate has passed")]
+fn known_issue_a_gate_runs_the_recorded_failures_of_a_bug_that_is_still_there() {
+    assert_ne!(gate_with_recorded_failures(0, Some(1)), 0, "the gate has passed");
+}

@@ -70,8 +70,9 @@ impl World {
     fn fix(&mut self, name: &str, but_for: &BTreeSet<u64>) -> String {
         let lot = self.rng.choice(but_for).map(|&seed| self.cluster.workdir.lot(seed));
         let bug = lot.map(|lot| ALWAYS.replace("0..10000", &format!("{lot}..{}", lot + 1)));
-        // The declared plan passes here, so the declaration is stale.
         let edits = [SHIFT, DECLARED].into_iter().filter(|_| self.rng.bool());
+        // The declaration is to be stale, and the failure of lot 0 is the very bug that it declares.
+        let edits = edits.filter(|edit| *edit != DECLARED || lot != Some(0));
         self.cluster.workdir.plant(name, &Vec::from_iter(edits.chain(bug.as_deref())))
     }
 

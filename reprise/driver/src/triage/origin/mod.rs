@@ -52,6 +52,8 @@ pub enum Doubt {
     NoBase,
     /// A failure on record did not come again.
     NotRepeated,
+    /// A recheck had more failing runs than it could keep the plans of.
+    NotKept,
     /// The comparison ended before it came to this.
     Unfinished,
 }
@@ -183,6 +185,10 @@ impl fmt::Display for Attribution {
             return f.write_str(match (origin, self.doubt) {
                 (BugOrigin::Inherited, _) => "the base fails in the same way",
                 (_, Some(Doubt::NotRepeated)) => "one of its failures did not come again",
+                (_, Some(Doubt::NotKept)) => {
+                    "too many of an earlier finding's failures still fail to compare them all; fix \
+                     that bug, or --ignore the finding"
+                }
                 (_, Some(Doubt::Unfinished)) => {
                     "the comparison ended before it was judged, by --first or --total-budget"
                 }
