@@ -121,8 +121,7 @@ fn compile_with(source: &Source, is_counting: bool) -> Result<Vec<u8>, BuildErro
         // Read while the slot is still ours, since the next build overwrites it.
         let (mut executable, inputs) = (fs::read(&path).at(&path)?, sources::inputs(&path)?);
         if source.mode == Mode::Optimised {
-            let no_symbols = || BuildError::Workspace(format!("{} has no symbols", path.display()));
-            executable = module_hashes::remove(&executable).ok_or_else(no_symbols)?;
+            executable = module_hashes::remove(&executable).unwrap_or(executable);
         }
         sources::append(&mut executable, &workspace.package, &inputs, &names);
         // A build script may write the same source each time, which a second attempt shows.
