@@ -54,6 +54,16 @@ So most kills go to packages that have been seen on the stack of a sync.
 With the load and that choice together, three trials of the specialist alone found a stale read in 92, 117 and 150 core-seconds, after 30, 44 and 82 runs. They were not shrunk. One plan has a kill at the known site.
 The two changes were not measured apart in whole hunts. A default hunt gives this specialist about a fifth of its time, so it will need several times as long.
 
+## Default hunts, with all of this
+
+| System | Result |
+|---|---|
+| SQLite 3.50.4 | One find in five trials of 60 core-seconds, at 27. The first version had 36, 37 and 37, and the old search 48 in one trial. **No gain is shown.** |
+| Debian's etcd, with one member and with three | The same two findings about watches, in one hunt each of 297 and 280 core-seconds. Over a third of the runs ended with them. |
+| HashiCorp Raft | Nothing in one hunt of 285. |
+
+The old search was not run on the last two.
+
 ## Kills at an answer
 
 The tokio ledger acknowledges its log before it is synced, and hunts missed that in 243 core-seconds. With kills at an answer, three default hunts found it in 29, 34 and 39, each by such a plan. The ledger without the bug passed 514 runs of that specialist.
