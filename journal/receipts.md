@@ -34,9 +34,14 @@ Deleted: rounds, the search for twins by marks, roads, the handling of new probe
 
 ## Results
 
-No trial has judged all 28 cases of `cargo xtask gate` yet. Two were cut off by their time limits, on 32 cores with a budget of 120. Figures are core-seconds.
+No trial has judged all 28 cases of `cargo xtask gate` yet. Three were cut off by their time limits, on 32 cores with a budget of 120. Figures are core-seconds.
 
 | Trial | Cases with a verdict | Planted bugs | Harmless edits |
 |---|--:|---|---|
 | The first version, after 12 minutes | 11 of 28 | All 8 failed, 7 as `introduced`, for 265 to 422 each | `longer-memory-of-delays` passed for 395. `apply-before-passing-on-syncs` was `unsupported`, and `checkpoint-on-new-chain` `introduced`. |
 | With the next changes above, after 11 minutes | 2 of 16 | | `ties-go-to-higher-nodes` was `undecided`, 27 to 9 in 64. `checkpoint-on-new-chain` was `introduced`. No other had a failure without a receipt when it was cut off. |
+| The design above, after 13 minutes for the harmless edits and 7 for the planted bugs | 15 of 28 | All 11 failed, 9 as `introduced`, for 386 to 667 each. `confirm-ignores-boot-id`, `snapshot-rename-unsynced` and `lease-wait-by-applied-chain` were cut off. | `longer-memory-of-delays` passed for 508, and `fresh-request-goes-last` for 1,746. `checkpoint-on-new-chain` (17 to 1 in 32) and `heartbeat-at-every-tick` (365 to 303 in 736) were `undecided`. Ten were cut off, each after 1,067 to 1,620 of comparing. |
+
+With `ties-go-to-higher-nodes`, three harmless edits have been `undecided`, so the goal of 12 passes in 14 is probably missed. A harmless gate also costs far more than the earlier design's mean of 713, though that had a budget of 40.
+We have not measured where the cost goes. Each filter takes a shrink and a comparison, a gate makes about fifteen, and none is kept for the next gate against that base.
+The veto of `heartbeat-at-every-tick` is for a fifth more failures. Demanding that the change fail twice as often in all would lift it, and defer more twins; that was not tried.
