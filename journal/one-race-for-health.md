@@ -53,7 +53,8 @@ These saved plans are now regressions. None fails as it did under 32 lucks, or u
 Four rare plans that were not declared pass under 32 lucks too. That proves little, since they failed under few before.
 
 Two guided hunts of about ten core-minutes each found three undeclared failures: the full disk and the link that reorders, which are among the wrong guesses below, and a narrow link with hardly any backlog. All three plans now pass.
-Reference seeds 5000 to 5100 pass.
+Reference seeds 5000 to 5100 pass, and so did three default hunts of 40 s on four busy cores, with about 3,900 short runs each.
+The patch that keeps a slow link in the chain fails its erratic plan under 13 lucks of 16, and no declaration excuses that any more.
 
 ## Options
 | Option | Outcome |
