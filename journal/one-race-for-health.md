@@ -79,4 +79,5 @@ The patch that keeps a slow link in the chain fails its erratic plan under 13 lu
 - `protocol/health` has about as many lines as before, and the goal was 800. What was deleted has paid for the pings and for two new measures.
   The rest is mostly the allowances for thin networks and the probe of width, which the tests of narrow links need.
 - A bottleneck that makes each piece of work only a little slower wins the race: a throttled disk, or a link that is narrow for entries too short to leave a backlog.
+- The two plans in which slow processors or slow reads on all five changed the chain now pass, but their kind is not gone. A later hunt of 0.2 core-hours found both symptoms again, by other plans. They are not traced, and no longer declared.
 - A pause of over 125 ms now changes the chain while clients wait. That costs about as much as the pause itself, and leaves the chain one short for two seconds or more.
