@@ -3,7 +3,7 @@
 use super::TICK;
 use super::cores::{Core, Cores};
 use super::search::Search;
-use crate::guided::{Searcher, Shared};
+use crate::guided::{Searcher, Shared, failure_id};
 use crate::recheck::{EarlierBuilds, Shown};
 use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
 use reprise_driver::runner::{Build, Input, Run, Runner};
@@ -87,6 +87,16 @@ impl PoolState {
     /// Replaces a recheck that has gone on since the clock was last read.
     pub fn update_recheck(&mut self, recheck: Recheck) {
         self.rechecking += 1;
+        self.record_recheck(recheck);
+    }
+
+    fn record_recheck(&mut self, mut recheck: Recheck) {
+        for remaining in &mut recheck.remaining {
+            for (_, plan) in remaining.take_excess_plans() {
+                remaining.stored.push(failure_id(&plan));
+                self.batch.plans.insert(failure_id(&plan), plan);
+            }
+        }
         self.batch.rechecks.push(recheck);
     }
 
@@ -305,7 +315,7 @@ impl ThreadPool {
         if !self.is_stopped() {
             let mut pool_state = self.pool_state();
             pool_state.shown.add_recheck(goal, &recheck);
-            pool_state.batch.rechecks.push(recheck);
+            pool_state.record_recheck(recheck);
         }
         Ok(())
     }

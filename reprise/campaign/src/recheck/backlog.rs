@@ -192,7 +192,8 @@ impl Recheck {
         // A worker that was given up may yet answer for the sample.
         self.reproduced_as = self.reproduced_as.take().or(part.reproduced_as);
         self.outside = self.outside.take().or(part.outside);
-        let error = part.error.filter(|why| self.gone_on.is_none() || why != REFUSED);
+        let is_in_doubt = self.gone_on.is_none() && self.reproduced_as.is_none();
+        let error = part.error.filter(|why| is_in_doubt || why != REFUSED);
         self.error = self.error.take().or(error);
         part.remaining.into_iter().for_each(|it| self.add_remaining(it, true));
     }

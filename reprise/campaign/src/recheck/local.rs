@@ -124,14 +124,18 @@ impl LocalRechecker<'_> {
             return Ok(());
         }
         let recheck = self.run_whole(here)?;
-        if recheck.reproduced_as.is_some() {
+        if recheck.reproduced_as.is_some() && self.goal.base.is_none() {
             return Ok(());
         }
         if recheck.error.is_none() && !recheck.fails(self.goal) {
             task.backlog.retain(|name| !lacked.contains(name));
         }
-        let failures = recheck.remaining.into_iter();
-        let failures = failures.map(|it| (it.seed, Some(Plan { recorded: None, ..it.plan })));
+        // With a base each one needs a receipt, and otherwise one of each symptom fails the hunt.
+        let failures = recheck.remaining.into_iter().flat_map(|runs| match runs.plans.is_empty() {
+            true => vec![(runs.seed, runs.plan)],
+            false => runs.plans,
+        });
+        let failures = failures.map(|(seed, plan)| (seed, Some(Plan { recorded: None, ..plan })));
         let (profile, failures) = (self.goal.profile.clone(), Vec::from_iter(failures));
         if !failures.is_empty() {
             task.sample.insert(0, RecordedFailures { profile, failures, ..Default::default() });

@@ -27,7 +27,7 @@ pub use local::LocalRechecker;
 pub use on_farm::OnFarm;
 pub use passes::{AcceptedFix, Passes};
 pub use recorded_plans::{PlanSource, RecordedPlans};
-pub use task::RecheckTask;
+pub use task::{FailureSource, RecheckTask};
 pub use upgrade::{MANY_SYMPTOMS, OldRecheck};
 
 use crate::numbers::{counted, grouped};
@@ -91,18 +91,34 @@ pub struct Remaining {
     pub plan: Plan,
     /// What shrinking made of it, if it is the finding's own shrunk plan.
     pub shrunk: Option<Box<ShrunkFailure>>,
-    /// In a hunt with a base, the plans of all these runs, as far as there is room. Each needs a receipt.
+    /// In a hunt with a base, the plans of these runs. Each needs a receipt.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub plans: Vec<(Seed, Plan)>,
+    /// The IDs of further plans, which a state directory keeps with those of the campaign's short runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stored: Vec<Seed>,
 }
 
 impl Remaining {
-    /// A recheck is stored and sent as one record, so [`Remaining::plans`] takes no more once it has this much.
+    /// A recheck is stored and sent as one record, so [`Remaining::plans`] is cut once it has this much.
     const PLAN_BYTES_MAX: usize = 1 << 20;
 
-    /// Whether [`Remaining::plans`] had no room for some of the runs.
+    /// Whether the plans of some of the runs were dropped for lack of room.
     pub fn lacks_plans(&self) -> bool {
-        (1..self.count.saturating_add(self.variations)).contains(&(self.plans.len() as u64))
+        let kept = (self.plans.len() + self.stored.len()) as u64;
+        (1..self.count.saturating_add(self.variations)).contains(&kept)
+    }
+
+    /// Takes out the plans for which a record has no room.
+    pub fn take_excess_plans(&mut self) -> Vec<(Seed, Plan)> {
+        let mut bytes = 0;
+        let is_beyond = |(_, plan): &(Seed, Plan)| {
+            let is_beyond = bytes >= Remaining::PLAN_BYTES_MAX;
+            bytes += task::size_of_plan(plan);
+            is_beyond
+        };
+        let room = self.plans.iter().position(is_beyond).unwrap_or(self.plans.len());
+        self.plans.split_off(room)
     }
 }
 
@@ -184,10 +200,8 @@ impl Recheck {
         if alike.count == 0 && more.count > 0 && alike.shrunk.is_none() {
             std::mem::swap(alike, &mut more);
         }
-        let bytes: usize = alike.plans.iter().map(|(_, plan)| task::size_of_plan(plan)).sum();
-        if bytes < Remaining::PLAN_BYTES_MAX {
-            alike.plans.append(&mut more.plans);
-        }
+        alike.plans.append(&mut more.plans);
+        alike.stored.append(&mut more.stored);
         alike.count = alike.count.saturating_add(more.count);
         alike.variations = alike.variations.saturating_add(more.variations);
     }

@@ -77,23 +77,33 @@ enum Source {
 
 impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
     fn run_all(mut self) -> Result<Recheck, RunError> {
-        let (finding, goal) = (&self.task.finding, self.goal);
+        let (task, finding, goal) = (self.task, &self.task.finding, self.goal);
         let mut is_there = self.run_its_plans()? || self.run_variations()?;
         // Those of an ignored finding may be where a second bug has been hiding.
         let is_ignored = goal.ignore.iter().any(|it| it.id == finding.id);
-        if !is_there || is_ignored {
+        // A bug that is still there may be the base's, and any failure that is listed with it may not.
+        let base = goal.base.as_ref();
+        let is_answered_for =
+            |name: &str| base.is_some_and(|base| task.is_answered_for(name, base));
+        if is_there && base.is_some() {
+            self.run_sample(|name| !is_answered_for(name))?;
+        } else if !is_there || is_ignored {
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
-            is_there |= self.run_sample()? && !finding.variations.is_decisive();
+            is_there |= self.run_sample(|_| true)? && !finding.variations.is_decisive();
         }
         self.recheck.reproduced_as = self.recurred_as.take().filter(|_| is_there);
         self.recheck.gone_on.take_if(|_| is_there);
-        // More failures would tell nothing of a bug that is still there, or that this hunt is not about.
-        if self.recheck.reproduced_as.is_some()
-            || is_ignored
+        let is_named = is_ignored && goal.declaration(&finding.id).is_none();
+        let is_beside_the_point = is_named
             || goal.profile_ignores(&finding.failure_type)
-            || !goal.selects(&finding.failure)
-        {
-            (self.recheck.backlog, self.recheck.error) = (Backlog::default(), None);
+            || !goal.selects(&finding.failure);
+        if is_beside_the_point || is_ignored || self.recheck.reproduced_as.is_some() {
+            self.recheck.error = None;
+            match base.is_some() && !is_beside_the_point {
+                true => self.recheck.backlog.retain(|name| !is_answered_for(name)),
+                // With no base, more failures would tell nothing of a bug that is still there.
+                false => self.recheck.backlog = Backlog::default(),
+            }
         } else if self.is_met_here() {
             self.recheck.backlog.met_on = Some(self.runner.build().id().clone());
         }
@@ -106,7 +116,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
                 self.try_plan(plan.clone(), profile, Source::Variation)?;
             }
         }
-        self.run_sample()?;
+        self.run_sample(|_| true)?;
         Ok(self.recheck)
     }
 
@@ -149,12 +159,13 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         Ok(false)
     }
 
-    /// Says whether most of it has the finding's symptom.
-    fn run_sample(&mut self) -> Result<bool, RunError> {
+    /// Runs the failures of the occurrences that are `wanted`, and says whether most have the finding's symptom.
+    fn run_sample(&mut self, wanted: impl Fn(&str) -> bool) -> Result<bool, RunError> {
         let (limit, mut alike) = (self.events.saturating_add(SAMPLE_EVENTS_MAX), 0);
         let mut seen = BTreeSet::new();
         let task = self.task;
-        let failures = task.sample.iter().flat_map(|of| of.failures.iter().map(move |it| (of, it)));
+        let sample = task.sample.iter().filter(|some| wanted(&some.occurrence));
+        let failures = sample.flat_map(|of| of.failures.iter().map(move |failure| (of, failure)));
         let mut spot_check_limit = None;
         for (some, (seed, plan)) in failures {
             let RecordedFailures { occurrence, build_id, profile, is_spot_check, .. } = some;
@@ -407,7 +418,16 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let seed = if let Source::Sample(Some(seed)) = source { seed } else { failure_id(&plan) };
         let count = u64::from(matches!(source, Source::Sample(_)));
         let plans = Vec::from_iter(self.goal.base.is_some().then(|| (seed, plan.clone())));
-        let this = Remaining { count, variations: 1 - count, seed, failure, plan, shrunk, plans };
+        let this = Remaining {
+            count,
+            variations: 1 - count,
+            seed,
+            failure,
+            plan,
+            shrunk,
+            plans,
+            stored: Vec::new(),
+        };
         let has_room = is_own || self.recheck.remaining.len() < Recheck::SYMPTOMS_MAX;
         self.recheck.add_remaining(this, has_room);
         is_own

@@ -7,7 +7,7 @@ use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Reporting, Seed};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 /// The most earlier plans of its finding that a recheck runs.
@@ -42,6 +42,9 @@ pub struct RecheckTask {
     /// All that must be run before the hunt can pass, whether it is in the sample or not.
     #[serde(default)]
     pub backlog: Backlog,
+    /// For each occurrence, the build whose doing its failures are.
+    #[serde(default)]
+    pub sources: BTreeMap<String, FailureSource>,
     /// Whether it is a part of a recheck's backlog, and so runs its whole sample and nothing else.
     #[serde(default)]
     pub is_part: bool,
@@ -51,6 +54,25 @@ pub struct RecheckTask {
     /// The events that its spot checks may take, if they have [a share](RecheckTask::share_budget).
     #[serde(default)]
     pub spot_check_events: Option<u64>,
+}
+
+/// Whose doing the failures of an occurrence are.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureSource {
+    /// Each has had a receipt from its hunt's base.
+    Inherited,
+    /// Nothing more is known than that this build has failed them.
+    Build(BuildId),
+}
+
+impl FailureSource {
+    fn of<Campaign>(occurrence: &Occurrence<Campaign>) -> FailureSource {
+        match occurrence.finding.is_inherited() {
+            true => FailureSource::Inherited,
+            false => FailureSource::Build(occurrence.build_id.clone()),
+        }
+    }
 }
 
 /// The lower, the better a finding's plan stands for its bug. A hunt that ignores a finding must not
@@ -80,6 +102,7 @@ impl RecheckTask {
             verified: None,
             on_farm: OnFarm::default(),
             backlog: Backlog::of(history.iter().map(|it| (&*it.name, it.finding.seeds))),
+            sources: history.iter().map(|of| (of.name.clone(), FailureSource::of(of))).collect(),
             is_part: false,
             is_borrowed: false,
             spot_check_events: None,
@@ -101,6 +124,7 @@ impl RecheckTask {
             verified: None,
             on_farm: OnFarm::default(),
             backlog: Backlog::default(),
+            sources: BTreeMap::new(),
             is_part: true,
             is_borrowed: false,
             spot_check_events: None,
@@ -148,6 +172,15 @@ impl RecheckTask {
                 && has_room(&mut bytes, &finding.plan)
         };
         (0..history.len()).rev().filter(is_wanted).take(EARLIER_PLANS_MAX).collect()
+    }
+
+    /// Whether an occurrence's failures are known to be no change's doing, in a comparison with this base.
+    pub(super) fn is_answered_for(&self, occurrence: &str, base: &BuildId) -> bool {
+        match self.sources.get(occurrence) {
+            Some(FailureSource::Inherited) => true,
+            Some(FailureSource::Build(build)) => build == base,
+            None => false,
+        }
     }
 
     /// Takes in the user's own fix, which has passed all its failures.
@@ -198,6 +231,9 @@ impl RecheckTask {
     /// the other has no use for its own half.
     pub fn merge(&mut self, mut other: RecheckTask) {
         self.backlog.merge(other.backlog);
+        for (occurrence, source) in other.sources {
+            self.sources.entry(occurrence).or_insert(source);
+        }
         if rank(&other.finding) < rank(&self.finding) {
             std::mem::swap(&mut self.finding, &mut other.finding);
             std::mem::swap(&mut self.profile, &mut other.profile);

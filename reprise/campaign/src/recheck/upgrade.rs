@@ -72,7 +72,16 @@ impl OldRecheck {
         let upgrade = |OldRemaining { count, variations, seed, failure, plan }| {
             let plan = plan.or_else(|| Some(earlier?.plan.clone()));
             let plan = plan.unwrap_or_else(|| Finding::missing_plan(seed));
-            Remaining { count, variations, seed, failure, plan, shrunk: None, plans: Vec::new() }
+            Remaining {
+                count,
+                variations,
+                seed,
+                failure,
+                plan,
+                shrunk: None,
+                plans: Vec::new(),
+                stored: Vec::new(),
+            }
         };
         Recheck {
             reproduced_as,

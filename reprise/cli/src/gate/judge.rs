@@ -122,6 +122,7 @@ impl<'a> Judge<'a> {
             of_symptom.push((remaining.seed, Some(remaining.plan.clone())));
             let others = remaining.plans.iter().filter(|(_, plan)| *plan != remaining.plan);
             of_symptom.extend(others.map(|(seed, plan)| (*seed, Some(plan.clone()))));
+            of_symptom.extend(remaining.stored.iter().map(|&id| (id, None)));
         }
         for (finding, seeds) in &self.findings {
             let others = seeds.iter().filter(|seed| !finding.sample.contains(seed));

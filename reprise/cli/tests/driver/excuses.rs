@@ -1,6 +1,7 @@
 //! A hunt passes only if each failure has an excuse, and no excuse covers another bug.
 
-use crate::workdir::{Workdir, list, text};
+use crate::workdir::{Workdir, list, number, text};
+use reprise_campaign::{Batch, State};
 use reprise_driver::runner::{BuildCache, Input, Runner};
 use reprise_driver::triage::KnownBug;
 use reprise_plan::{Plan, Seed};
@@ -354,7 +355,54 @@ fn each_failure_of_a_recheck_needs_a_receipt_of_its_own() {
 }
 
 #[test]
-#[should_panic(expected = "the gate has passed")]
-fn known_issue_a_gate_runs_the_recorded_failures_of_a_bug_that_is_still_there() {
-    assert_ne!(gate_with_recorded_failures(0, Some(1)), 0, "the gate has passed");
+fn a_gate_runs_the_recorded_failures_of_a_bug_that_is_still_there() {
+    assert_eq!([Some(1), None].map(|new| gate_with_recorded_failures(0, new)), [1, 0]);
+}
+
+/// A state directory with 400 failures of one finding, whose plans take far more than one record holds.
+/// Returns the options of a hunt that meets no failure itself.
+fn record_many_failures(workdir: &Workdir) -> String {
+    let first = workdir.plant("first", &["0..9900/1/fresh_reads/stale/It is old."]);
+    let crashes = "faults.crash = { percent = 100, every = '10ms', lasts = '1ms' }";
+    workdir.write("large.toml", &format!("{}\n{crashes}", workdir.read("lots.toml")));
+    let first = first.replace("lots.toml", "large.toml");
+    workdir.json(1, &format!("hunt {first} --seeds 0..400 --no-shrink -j2"));
+    format!("--profile large.toml {} -j2", one_of(workdir, 9_900..10_000))
+}
+
+#[test]
+fn a_gate_runs_every_recorded_failure_unless_its_base_has_answered_for_it() {
+    let workdir = Workdir::new();
+    let options = record_many_failures(&workdir);
+    let (old, lot) = ("0..9900/1/fresh_reads/stale/It is old.", workdir.lot(377));
+    let new =
+        format!("{lot}..{}/1/fresh_reads/stale/A cache has kept a reply for too long.", lot + 1);
+    let gate = |status, base: &str, bugs: &[&str]| {
+        workdir.plant("head", bugs);
+        workdir.json(status, &format!("hunt --build ./head --base ./{base} {options}"))
+    };
+    let rerun = |hunt: serde_json::Value| number(&hunt["rechecks"][0]["rerun"]);
+    assert_eq!(rerun(gate(0, "first", &[old])), 0);
+    workdir.plant("base", &[old]);
+    assert!(rerun(gate(0, "base", &[old])) > 380);
+    assert_eq!(gate(1, "base", &[&new, old])["findings"][0]["origin"], "introduced");
+}
+
+/// A farm keeps a recheck's plans in its one record, which has a limit.
+#[test]
+fn a_gate_is_undecided_if_the_plans_of_a_rechecks_failures_were_not_kept() {
+    let workdir = Workdir::new();
+    let options = record_many_failures(&workdir);
+    let _ = ["base", "head"]
+        .map(|name| workdir.plant(name, &["0..9900/1/fresh_reads/stale/It is old."]));
+    workdir.json(0, &format!("hunt --build ./head --base ./base {options}"));
+
+    let (state, gate) =
+        (State::open(&workdir.path(".reprise")).unwrap(), "hunt-2".parse().unwrap());
+    let mut rechecks = state.rechecks(gate).unwrap();
+    assert!(!std::mem::take(&mut rechecks[0].remaining[0].stored).is_empty());
+    state.record(gate, &Batch { rechecks, ..Batch::default() }).unwrap();
+    std::fs::remove_file(workdir.path(".reprise/campaigns/hunt-2/rounds")).unwrap();
+    let resumed = workdir.json(1, "hunt --resume hunt-2 -j2");
+    assert_eq!(resumed["findings"][0]["comparison"]["doubt"], "not_kept");
 }

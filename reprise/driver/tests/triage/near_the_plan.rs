@@ -313,7 +313,7 @@ fn one_failure_of_a_twin_is_found_among_a_thousand_after_a_shift_of_luck() {
 
 /// The change fails one run in a thousand, and both builds every run with an outage of nine seconds.
 #[test]
-fn a_failure_too_fragile_to_vary_takes_a_far_receipt_only_if_the_base_repeats_few() {
+fn a_failure_too_fragile_to_vary_takes_no_receipt_from_a_distant_run_of_the_base() {
     let [base, head] = [0, 1]
         .map(|rare| ruled(rare, move |fault, draw| draw < rare || fault.lasts == Span::secs(9)));
     let fragile = |seed| failure_of_the_change([&base, &head], &crash_for(1_000), seed).plan;
@@ -322,6 +322,31 @@ fn a_failure_too_fragile_to_vary_takes_a_far_receipt_only_if_the_base_repeats_fe
         let plans = Vec::from_iter((0..repeated).map(common).chain((0..unrepeated).map(fragile)));
         unexcused(Change { base: &base, head: &head }, &plans).is_none()
     };
-    // The last runs are also those of an edit that only shifts the luck of one bug.
-    assert_eq!([(0, 1), (1, 1), (20, 2), (1, 2)].map(is_excused), [false, false, false, true]);
+    assert_eq!([(0, 1), (1, 1), (20, 2), (1, 2), (1, 5)].map(is_excused), [false; 5]);
+}
+
+/// Both builds fail 85 runs in a hundred alike, but by other schedules. The change fails five more.
+#[test]
+fn a_new_bug_is_not_outweighed_by_the_failures_that_both_builds_share() {
+    for seed in 0..20 {
+        let [base, head] = [850, 900].map(|rate| ruled(0, move |_, draw| draw < rate));
+        let known = failure_of_the_change([&base, &head], &crash_for(1_000), seed);
+        let found = Change { base: &base, head: &OtherTrace(head) }.attribute(&known).unwrap();
+        assert_ne!(found.origin, Inherited, "{seed}: {found}");
+    }
+}
+
+/// The same build after an edit that changes each run's trace, and none of its draws.
+struct OtherTrace(Ruled);
+
+impl Oracle for OtherTrace {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.0.run(plan)?;
+        run.trace_hash.0 += 1;
+        Ok(run)
+    }
 }

@@ -22,9 +22,6 @@ const ROUND: usize = 32;
 /// A failure of the base alone outweighs this many of the change alone. So an old bug holds up a change only
 /// if that makes it about so many times as likely.
 const BASE_WEIGHT: i64 = 4;
-/// So many failures of both builds outweigh one of the change alone. The plan was shrunk to where the builds
-/// differ, so near it a few in a hundred differ for good, whatever the edit did.
-const SHARED_PER_FAILURE: usize = 8;
 /// Two builds that fail each plan equally often reach this score once in 30,000 comparisons.
 const VETO_AT: i64 = 16;
 /// A change that fails eight times as often reaches this one once in 300.
@@ -310,8 +307,7 @@ impl Change<'_> {
 
 /// The evidence against the change.
 fn score(counts: Counts) -> i64 {
-    let shared = counts.both / SHARED_PER_FAILURE;
-    counts.after_only as i64 - BASE_WEIGHT * counts.before_only as i64 - shared as i64
+    counts.after_only as i64 - BASE_WEIGHT * counts.before_only as i64
 }
 
 /// Whether both builds made the very same failing run.

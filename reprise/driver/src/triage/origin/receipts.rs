@@ -289,39 +289,21 @@ impl Search<'_> {
             _ => analyse(head, &witness.plan)?,
         };
         let (mut attribution, bug) = self.change.attribute_with_filter(&shrunk)?;
-        // After a shift of schedule, a fragile failure of an old bug has no more to show near its plan.
-        let is_fragile = attribution.origin == BugOrigin::Undecided
-            && matches!(attribution.doubt, None | Some(Doubt::BaseFailsToo))
-            && attribution.variations > 0
-            && attribution.failed as i64 <= SUSPICIOUS_LEAD
-            && self.repeats() < self.unrepeated;
-        if is_fragile || attribution.origin == BugOrigin::Introduced {
-            for alike in self.alike_on_base(&bug, witness)? {
-                attribution.origin = BugOrigin::Undecided;
-                attribution.doubt = Some(Doubt::BaseFailsToo);
-                let base = self.ready.base;
-                let examine =
-                    || KnownBug::examine(&[&bug], &alike, base.catalog(), |plan| base.run(plan));
-                if is_fragile && matches!(examine()?, Likeness::Excused(_)) {
-                    let plan = Lenient(self.change).adapted(&alike.plan)?;
-                    attribution.origin = BugOrigin::Inherited;
-                    attribution.doubt = None;
-                    attribution.receipts.push(Receipt { plan, bug: Some(bug), failures: 1 });
-                    break;
-                }
-            }
+        if attribution.origin == BugOrigin::Introduced && self.is_alike_on_base(&bug, witness)? {
+            attribution.origin = BugOrigin::Undecided;
+            attribution.doubt = Some(Doubt::BaseFailsToo);
         }
         Ok((shrunk, attribution))
     }
 
-    /// Failures of the base that match a shrunk one's filter, under plans far from that. Shrinking takes away
-    /// whatever the change does without, and an edit may have made an old bug need less.
-    fn alike_on_base(&self, bug: &KnownBug, whole: &Witness) -> Result<Vec<Witness>, TriageError> {
+    /// Whether a failure of the base matches a shrunk one's filter, under a plan far from that. Shrinking takes
+    /// away whatever the change does without, and an edit may have made an old bug need less.
+    fn is_alike_on_base(&self, bug: &KnownBug, whole: &Witness) -> Result<bool, TriageError> {
         // Nondeterminism is not shrunk, so the faults of its plan say nothing.
         if bug.is_only_words(self.failure_type)
             || self.failure_type.kind == FailureKind::Nondeterminism
         {
-            return Ok(Vec::new());
+            return Ok(false);
         }
         let base = self.ready.base;
         let plans = Vec::from_iter((0..LUCKS_MAX).map(|luck| reroll(&whole.plan, luck)));
@@ -330,7 +312,7 @@ impl Search<'_> {
         let matches = |Witness { plan, run }: &Witness| {
             has_symptom(run, self.failure_type) && bug.receipt(base.catalog(), plan, run).is_ok()
         };
-        Ok(rerolled.chain(self.of_base.iter().cloned()).filter(matches).collect())
+        Ok(rerolled.chain(self.of_base.iter().cloned()).any(|witness| matches(&witness)))
     }
 
     fn repeats(&self) -> usize {

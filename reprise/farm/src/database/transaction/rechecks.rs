@@ -202,6 +202,7 @@ impl Transaction<'_> {
             None => recheck.clone(),
             Some(mut whole) if whole.backlog.has_parts() => {
                 whole.add_part(recheck.clone());
+                whole.remaining.iter_mut().for_each(|runs| drop(runs.take_excess_plans()));
                 whole
             }
             Some(other) => other.merged(recheck.clone()),

@@ -108,6 +108,7 @@ fn recheck(
     for remaining in &mut recheck.remaining {
         remaining.shrunk.iter_mut().for_each(|it| abridge(&mut it.failure));
         abridge(&mut remaining.failure);
+        remaining.take_excess_plans();
     }
     report.piece.batch.rechecks.push(recheck);
     Ok(())
