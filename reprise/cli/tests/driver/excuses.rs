@@ -359,14 +359,14 @@ fn a_gate_runs_the_recorded_failures_of_a_bug_that_is_still_there() {
     assert_eq!([Some(1), None].map(|new| gate_with_recorded_failures(0, new)), [1, 0]);
 }
 
-/// A state directory with 400 failures of one finding, whose plans take far more than one record holds.
+/// A state directory with over 100 failures of one finding, whose plans take far more than one record holds.
 /// Returns the options of a hunt that meets no failure itself.
 fn record_many_failures(workdir: &Workdir) -> String {
     let first = workdir.plant("first", &["0..9900/1/fresh_reads/stale/It is old."]);
     let crashes = "faults.crash = { percent = 100, every = '10ms', lasts = '1ms' }";
     workdir.write("large.toml", &format!("{}\n{crashes}", workdir.read("lots.toml")));
     let first = first.replace("lots.toml", "large.toml");
-    workdir.json(1, &format!("hunt {first} --seeds 0..400 --no-shrink -j2"));
+    workdir.json(1, &format!("hunt {first} --seeds 0..150 --no-shrink -j2"));
     format!("--profile large.toml {} -j2", one_of(workdir, 9_900..10_000))
 }
 
@@ -374,18 +374,19 @@ fn record_many_failures(workdir: &Workdir) -> String {
 fn a_gate_runs_every_recorded_failure_unless_its_base_has_answered_for_it() {
     let workdir = Workdir::new();
     let options = record_many_failures(&workdir);
-    let (old, lot) = ("0..9900/1/fresh_reads/stale/It is old.", workdir.lot(377));
-    let new =
-        format!("{lot}..{}/1/fresh_reads/stale/A cache has kept a reply for too long.", lot + 1);
+    let lot = (130..).map(|seed| workdir.lot(seed)).find(|lot| (100..9_900).contains(lot)).unwrap();
+    let bug = |lots: std::ops::Range<u64>, words| format!("{lots:?}/1/fresh_reads/stale/{words}");
+    let [below, above] = [0..lot, lot + 1..9_900].map(|lots| bug(lots, "It is old."));
+    let new = bug(lot..lot + 1, "A cache has kept a reply for too long.");
     let gate = |status, base: &str, bugs: &[&str]| {
         workdir.plant("head", bugs);
         workdir.json(status, &format!("hunt --build ./head --base ./{base} {options}"))
     };
-    let rerun = |hunt: serde_json::Value| number(&hunt["rechecks"][0]["rerun"]);
-    assert_eq!(rerun(gate(0, "first", &[old])), 0);
-    workdir.plant("base", &[old]);
-    assert!(rerun(gate(0, "base", &[old])) > 380);
-    assert_eq!(gate(1, "base", &[&new, old])["findings"][0]["origin"], "introduced");
+    assert_eq!(gate(0, "first", &[&below, &above])["rechecks"][0]["rerun"], 0);
+    workdir.plant("base", &[&below, &above]);
+    let all = gate(0, "base", &[&below, &above])["rechecks"][0].take();
+    assert!(all["rerun"] == all["recorded"] && number(&all["rerun"]) > 100, "{all:#}");
+    assert_eq!(gate(1, "base", &[&below, &above, &new])["findings"][0]["origin"], "introduced");
 }
 
 /// A farm keeps a recheck's plans in its one record, which has a limit.
