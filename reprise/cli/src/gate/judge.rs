@@ -1,6 +1,6 @@
 //! Takes a campaign's failures to a base, symptom by symptom, and records what comes of that in its findings.
 
-use super::known::known_bugs;
+use super::known::{earlier_receipts, known_bugs};
 use crate::ignored::shrunk_example;
 use crate::jobs::interrupted;
 use crate::show::{headline, note};
@@ -9,7 +9,7 @@ use reprise_campaign::{Campaign, Finding, Label, Report, State, keep_comparisons
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
     Attribution, BugOrigin, Change, Doubt, FailureType, FindingId, Judgement, RunMode, TriageError,
-    Unexcused, Witness, symptoms,
+    Unexcused, Witness,
 };
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -62,13 +62,13 @@ impl<'a> Judge<'a> {
     pub fn judge(mut self, only: Option<&BTreeSet<FailureType>>) -> Result<()> {
         let goal = &self.campaign.goal;
         let mut waiting = self.failures();
-        let has_failed_first = match only {
-            None => self.add_failures_before_no_verdict(&mut waiting),
-            Some(_) => Ok(BTreeSet::new()),
+        let are_lacks_inherited = match only {
+            None => self.study_runs_with_no_verdict(&mut waiting),
+            Some(_) => Ok(false),
         };
-        let has_failed_first = match has_failed_first {
-            Err(error) if is_out_of_budget(&error)? => BTreeSet::new(),
-            seeds => seeds?,
+        let are_lacks_inherited = match are_lacks_inherited {
+            Err(error) if is_out_of_budget(&error)? => false,
+            studied => studied?,
         };
         waiting.retain(|symptom, _| {
             self.is_compared(symptom) && only.is_none_or(|only| only.contains(symptom))
@@ -93,13 +93,8 @@ impl<'a> Judge<'a> {
                 judged => is_over = !judged? && goal.gate.stops_at_first,
             }
         }
-        if only.is_none() {
-            match self.judge_unsupported_runs(&has_failed_first) {
-                Err(error) if !interrupted()?.load(Relaxed) => {
-                    note(format_args!("note: {error:#}"))
-                }
-                judged => judged?,
-            }
+        if are_lacks_inherited {
+            self.inherit_runs_with_no_verdict();
         }
         let is_blamed = |finding: &Finding| {
             finding.attribution.as_ref().is_some_and(|found| found.doubt != Some(Doubt::Unfinished))
@@ -137,29 +132,66 @@ impl<'a> Judge<'a> {
         failures
     }
 
-    /// A run may have no verdict only because it went past a violation, as when that makes its history too hard
-    /// to check. This adds those violations to the `failures`, and returns the runs' seeds.
-    fn add_failures_before_no_verdict(
+    /// Says whether the runs that have no verdict are few, and the base's doing. The bugs that they show are
+    /// added to the `failures`: a violation that a run has gone past, or one under other luck.
+    fn study_runs_with_no_verdict(
         &self,
         failures: &mut BTreeMap<FailureType, Vec<Failing>>,
-    ) -> Result<BTreeSet<Seed>> {
-        let (mut seeds, mut runner) = (BTreeSet::new(), Runner::new(self.head));
-        let lacking = self.findings.iter().filter(|(finding, _)| !finding.failure.kind.is_bug());
-        let lacking = lacking.filter(|_| !self.campaign.goal.passed_symptoms().is_empty());
-        for part in lacking.flat_map(|(_, seeds)| seeds.chunks(PLANS_MAX)) {
-            let plans = part.iter().map(|&seed| self.plan_of(&(seed, None), &mut runner));
-            let plans = plans.collect::<Result<Vec<_>>>()?;
-            let runs = self.change.head.run_batch(&plans, RunMode::Once, &|_, _| false)?.runs;
-            for (&seed, run) in part.iter().zip(runs) {
-                for symptom in
-                    run.iter().flat_map(symptoms).filter(|symptom| self.is_compared(symptom))
-                {
-                    failures.entry(symptom).or_default().push((seed, None));
-                    seeds.insert(seed);
+    ) -> Result<bool> {
+        let mut runner = Runner::new(self.head);
+        // Seeds and short runs are counted apart, since short runs are many and seldom hard to check.
+        let totals = &self.report.totals;
+        let mut allowed = [totals.seeds_checked, totals.guided.runs]
+            .map(|runs| (runs / RUNS_PER_UNSUPPORTED_MIN) as i64);
+        let mut are_inherited = true;
+        for (finding, seeds) in self.findings.iter().filter(|(finding, _)| lacks_verdict(finding)) {
+            let (mut lacking, mut plans) = (Vec::new(), Vec::new());
+            for part in seeds.chunks(PLANS_MAX) {
+                let of_part = part.iter().map(|&seed| self.plan_of(&(seed, None), &mut runner));
+                let of_part = of_part.collect::<Result<Vec<_>>>()?;
+                let first = self.first_violations(&of_part)?;
+                for ((&seed, plan), first) in part.iter().zip(of_part).zip(first) {
+                    // Such a run has that violation's receipt, and like any that is cut short it checks nothing.
+                    if let Some(symptom) = first {
+                        failures.entry(symptom).or_default().push((seed, None));
+                        continue;
+                    }
+                    allowed[usize::from(self.state.is_short_run(self.campaign.id, seed)?)] -= 1;
+                    are_inherited &= allowed.iter().all(|&left| left >= 0);
+                    if are_inherited {
+                        lacking.push(seed);
+                        plans.push(plan);
+                    }
+                }
+            }
+            are_inherited &= !seeds.is_empty();
+            if are_inherited && !plans.is_empty() {
+                let lucks = self.change.try_other_lucks(&plans, &finding.failure_type)?;
+                are_inherited = lucks.is_as_on_base;
+                for (place, symptom, plan) in lucks.failures {
+                    failures.entry(symptom).or_default().push((lacking[place], Some(plan)));
                 }
             }
         }
-        Ok(seeds)
+        Ok(are_inherited)
+    }
+
+    /// For each plan, the first violation that its run has gone past. Each run now ends there.
+    fn first_violations(&self, plans: &[Plan]) -> Result<Vec<Option<FailureType>>> {
+        let passed = self.campaign.goal.passed_symptoms().into_iter();
+        let passed = Vec::from_iter(passed.filter(|symptom| self.is_compared(symptom)));
+        if passed.is_empty() {
+            return Ok(vec![None; plans.len()]);
+        }
+        let mut plans = plans.to_vec();
+        for plan in &mut plans {
+            for FailureType { property, symptom, .. } in &passed {
+                plan.report.stop_ignoring(property, symptom);
+            }
+        }
+        let runs = self.change.head.run_batch(&plans, RunMode::Once, &|_, _| false)?.runs;
+        let first = runs.into_iter().map(|run| Some(FailureType::of(&run?.failure?)));
+        Ok(first.map(|first| first.filter(|symptom| self.is_compared(symptom))).collect())
     }
 
     /// Says whether all these failures have receipts. What they have hidden is added to those `waiting`.
@@ -182,7 +214,9 @@ impl<'a> Judge<'a> {
         let mut error = None;
         let plans = failures.iter().map(|failing| self.plan_of(failing, &mut runner));
         let plans = plans.map_while(|plan| plan.map_err(|failed| error = Some(failed)).ok());
-        let Judgement { receipts, unexcused } = self.change.judge(symptom, known, plans)?;
+        let earlier = earlier_receipts(self.state, goal, symptom)?;
+        let Judgement { receipts, unexcused } =
+            self.change.judge(symptom, known, earlier, plans)?;
         error.map_or(Ok(()), Err)?;
 
         let has_receipts = !receipts.is_empty();
@@ -333,41 +367,16 @@ impl<'a> Judge<'a> {
         Attribution { base: Some(self.base.id().clone()), ..attribution }
     }
 
-    /// Calls the runs that have no verdict inherited, if they are few and each is the base's doing. One
-    /// that `has_failed_first` has that failure's receipt, and like any run that is cut short it checks nothing.
-    fn judge_unsupported_runs(&mut self, has_failed_first: &BTreeSet<Seed>) -> Result<()> {
-        // Seeds and short runs are counted apart, since short runs are many and seldom hard to check.
-        let runs = [self.report.totals.seeds_checked, self.report.totals.guided.runs];
-        let (mut lacking, mut unsupported) = ([0; 2], Vec::new());
-        for (finding, seeds) in self.findings.iter().filter(|(finding, _)| finding.counts()) {
-            if finding.failure.kind.is_bug() || seeds.is_empty() {
-                return Ok(());
-            }
-            for &seed in seeds.iter().filter(|seed| !has_failed_first.contains(seed)) {
-                lacking[usize::from(self.state.is_short_run(self.campaign.id, seed)?)] += 1;
-                unsupported.push((seed, &finding.failure_type));
-            }
-        }
-        if lacking
-            .into_iter()
-            .zip(runs)
-            .any(|(lacking, runs)| runs / RUNS_PER_UNSUPPORTED_MIN < lacking)
-        {
-            return Ok(());
-        }
-        let mut runner = Runner::new(self.head);
-        for (seed, lack) in unsupported {
-            let plan = self.plan_of(&(seed, None), &mut runner)?;
-            if !self.change.base_lacks_verdict_too(&plan, lack)? {
-                return Ok(());
-            }
+    /// Calls them inherited, unless a bug counts, which may be their cause.
+    fn inherit_runs_with_no_verdict(&mut self) {
+        if self.findings.iter().any(|(finding, _)| finding.counts() && !lacks_verdict(finding)) {
+            return;
         }
         let inherited = self.completed(Attribution::without_variations(BugOrigin::Inherited));
         for (finding, _) in self.findings.iter_mut().filter(|(finding, _)| finding.counts()) {
             finding.attribution = Some(inherited.clone());
             announce(finding);
         }
-        Ok(())
     }
 
     fn place_of(&self, symptom: &FailureType) -> Option<usize> {
@@ -445,6 +454,10 @@ impl<'a> Judge<'a> {
         let name = names.find(|name| !taken.clone().any(|finding| finding.is_called(name)));
         Ok(name.expect("names do not run out"))
     }
+}
+
+fn lacks_verdict(finding: &Finding) -> bool {
+    !finding.failure.kind.is_bug() && finding.counts()
 }
 
 fn is_out_of_budget(error: &anyhow::Error) -> Result<bool> {

@@ -5,10 +5,14 @@
 
 use crate::show::note;
 use anyhow::Result;
-use reprise_campaign::{Goal, IgnoredFinding, State, StoredFinding};
+use reprise_campaign::{Goal, IgnoredFinding, Profile, State, StoredFinding};
 use reprise_driver::runner::{BuildId, Run};
-use reprise_driver::triage::{Change, FailureType, FindingId, Known, reproduce};
+use reprise_driver::triage::{Change, FailureType, FindingId, Known, Receipt, reproduce};
 use reprise_plan::{DeclaredBug, Plan};
+use std::cmp::Reverse;
+
+/// A receipt that none of the last so many comparisons of its symptom has used is forgotten.
+const COMPARISONS_MAX: usize = 64;
 
 /// Those of the goal's bugs with this symptom that can give a receipt.
 pub fn known_bugs(
@@ -39,6 +43,32 @@ pub fn known_bugs(
         known.extend(on_base.map(|on_base| Known { bug: ignored.bug.clone(), on_base }));
     }
     Ok(known)
+}
+
+/// The receipts that earlier comparisons have given to this symptom, the latest first. A plan from another
+/// profile may fail for asking too much, so those are left out.
+pub fn earlier_receipts(
+    state: &State,
+    goal: &Goal,
+    failure_type: &FailureType,
+) -> Result<Vec<Receipt>> {
+    let mut occurrences = Vec::new();
+    for latest in state.latest_findings()? {
+        if latest.finding.failure_type == *failure_type {
+            occurrences.extend(state.history(&latest.finding.id)?);
+        }
+    }
+    let profile = Profile::digest(&goal.profile);
+    occurrences.retain(|stored| Profile::digest(&stored.profile) == profile);
+    occurrences.sort_by_key(|stored| Reverse(stored.campaign));
+    let attributions = occurrences.into_iter().filter_map(|stored| stored.finding.attribution);
+    let mut receipts: Vec<Receipt> = Vec::new();
+    for receipt in attributions.take(COMPARISONS_MAX).flat_map(|found| found.receipts) {
+        if receipts.iter().all(|later| later.bug != receipt.bug) {
+            receipts.push(receipt);
+        }
+    }
+    Ok(receipts)
 }
 
 /// Blame despite `--ignore` is left out, or running a failed gate again would pass it.

@@ -51,7 +51,8 @@ pub use harden::{Hardened, harden, run_lucks, try_lucks, with_luck};
 pub use known_bug::{KnownBug, Likeness, Refusal, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
 pub use origin::{
-    Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms,
+    Attribution, BugOrigin, Change, Doubt, Judgement, Known, OtherLucks, Receipt, Unexcused,
+    symptoms,
 };
 pub use parallel::{Batch, RunMode};
 pub use precedent::as_precedent;

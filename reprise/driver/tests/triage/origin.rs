@@ -25,7 +25,7 @@ pub fn failures(toy: &Toy, bug: Bug, plan_of: fn(u64) -> Plan) -> impl Iterator<
 /// The first of these failures that has no receipt. Each receipt must replay on the base.
 pub fn unexcused(change: Change<'_>, plans: &[Plan]) -> Option<Unexcused> {
     let failure_type = FailureType::of(&change.head.run(&plans[0]).unwrap().failure.unwrap());
-    let judgement = change.judge(&failure_type, Vec::new(), plans.to_vec()).unwrap();
+    let judgement = change.judge(&failure_type, Vec::new(), Vec::new(), plans.to_vec()).unwrap();
     for receipt in &judgement.receipts {
         let failure = change.base.run(&receipt.plan).unwrap().failure.unwrap();
         assert_eq!(FailureType::of(&failure), failure_type);

@@ -413,9 +413,8 @@ fn a_run_with_no_verdict_is_the_bases_unless_the_change_fails_otherwise_near_its
         let head =
             failing(|it| (*it == plan || one_in(5, it)).then(|| hard.clone()).or(besides.clone()));
         let change = reprise_driver::triage::Change { base: &base, head: &head };
-        assert_eq!(
-            change.base_lacks_verdict_too(&plan, &FailureType::of(&hard)).unwrap(),
-            is_inherited
-        );
+        let lucks =
+            change.try_other_lucks(std::slice::from_ref(&plan), &FailureType::of(&hard)).unwrap();
+        assert_eq!(lucks.is_as_on_base && lucks.failures.is_empty(), is_inherited);
     }
 }

@@ -4,6 +4,7 @@
 //! of failures may veto a receipt, and never grant one. See journal/receipts.md.
 //!
 //! - `receipts` finds one for each failure of a symptom.
+//! - `screen` picks the failure that may be a new bug, though it matches an old one's filter.
 //! - `near` compares the builds near one shrunk plan, which gives a receipt, a veto or blame.
 //! - `places` proposes other plans to the base, since an edit may have moved a bug.
 //! - `lenient` lets the base run plans that name what the change has added.
@@ -15,8 +16,10 @@ mod near;
 mod no_verdict;
 mod places;
 mod receipts;
+mod screen;
 
 pub use behind::symptoms;
+pub use no_verdict::OtherLucks;
 pub use receipts::{Judgement, Known, Unexcused};
 
 use crate::runner::{BuildId, Run};

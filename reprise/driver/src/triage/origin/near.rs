@@ -15,7 +15,7 @@ use crate::triage::vary::{
     KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
 };
 use crate::triage::{FailureType, KnownBug, ShrunkFailure, TriageError, Witness};
-use reprise_plan::{Failure, Plan};
+use reprise_plan::{Catalog, Failure, Plan};
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
@@ -156,11 +156,9 @@ impl<'a> Near<'a> {
         }))
     }
 
-    /// A variation of the plan, with timing that does not favour the build on which that was shrunk.
+    /// A variation of each root in turn.
     pub fn variation(&self, number: usize) -> Plan {
-        let root = &self.roots[number % self.roots.len()];
-        let varied = forget_sites(vary(root, self.change.base.catalog(), number as u64));
-        jittered(with_capped_load(varied, root), &mut KeyedRng::new(root.luck, number as u64))
+        variation(&self.roots[number % self.roots.len()], self.change.base.catalog(), number)
     }
 
     fn run_a_round(&mut self) -> Result<(), TriageError> {
@@ -303,6 +301,12 @@ impl Change<'_> {
         reached.retain(|name| self.base.catalog().probes.iter().all(|probe| probe.name != *name));
         reached
     }
+}
+
+/// A variation of a plan, with timing that does not favour the build on which that was found.
+pub(super) fn variation(plan: &Plan, catalog: &Catalog, number: usize) -> Plan {
+    let varied = forget_sites(vary(plan, catalog, number as u64));
+    jittered(with_capped_load(varied, plan), &mut KeyedRng::new(plan.luck, number as u64))
 }
 
 /// The evidence against the change.

@@ -2,37 +2,35 @@
 //!
 //! 1. The base runs the failure's own plan. If it fails at the very same event, that run is the receipt.
 //! 2. Otherwise the failure must match a [`KnownBug`] that a run of the base has shown.
-//! 3. One that matches none is shrunk, and the builds are compared near it. That gives another known bug, or
-//!    ends the search.
-//! 4. A new bug can match an old one's filter. So the failure from step 2 that speaks most against the change
-//!    goes through step 3 as well.
+//! 3. For one that matches none, a failure of the base under the same plan is shrunk there, which gives another
+//!    known bug. That does not depend on the change, so later comparisons can use it too.
+//! 4. One that still matches none is shrunk, and the builds are compared near it. That gives another known bug,
+//!    or ends the search.
+//! 5. A new bug can match an old one's filter. So the failure that speaks most against the change, among those
+//!    that only a filter has excused, goes through step 4 as well.
 
 use super::lenient::Lenient;
+use super::screen::{SUSPICIOUS_LEAD, Screen, Suspect};
 use super::{Attribution, BugOrigin, Change, Doubt, Receipt, is_shown, repeats};
 use crate::runner::Run;
 use crate::triage::analyse::reproduce;
 use crate::triage::compare::{Pair, compare};
 use crate::triage::known_bug::{ending_at, has_symptom};
-use crate::triage::parallel::{each_on_threads, run_all};
+use crate::triage::parallel::{RunMode, each_on_threads, run_all, run_until};
 use crate::triage::vary::reroll;
 use crate::triage::{
     FailureType, KnownBug, Likeness, Oracle, ShrunkFailure, TriageError, Witness, analyse,
 };
 use reprise_plan::{Catalog, FailureKind, Plan};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 /// There may be too many plans to hold at once.
 const ROUND: usize = 64;
-/// So many of the failures that only match a filter are run again, under up to so many other lucks.
-const SUSPECTS_MAX: usize = 32;
+/// The base runs a failure's plan under up to so many other lucks, to find one of its own.
 const LUCKS_MAX: u64 = 8;
-/// These take about twenty core-seconds.
-const SUSPECT_EVENTS_MAX: u64 = 30_000_000;
-/// A suspect is compared in full if so many more of its lucks fail on the change than on the base.
-const SUSPICIOUS_LEAD: i64 = 3;
-/// A change has left the schedule alone if the base repeats so many failures for each that it does not. Any
-/// of the rest is then suspicious.
-const REPEATS_PER_SUSPECT: usize = 8;
+/// So many failures that match no filter wait for those which are cheaper to learn from.
+const WAITING_MAX: usize = 256;
 
 /// A bug that the hunt was told to ignore.
 pub struct Known {
@@ -62,9 +60,6 @@ pub struct Unexcused {
     pub attribution: Attribution,
 }
 
-/// A failure that the base does not repeat, and the place of its plan.
-type Suspect = (usize, Witness);
-
 struct Search<'a> {
     /// The builds as they are.
     change: Change<'a>,
@@ -79,18 +74,24 @@ struct Search<'a> {
     of_base: Vec<Witness>,
     /// The probes that the base lacks, but that an inherited failure has been shown not to need.
     needless_probes: BTreeSet<String>,
-    /// The first few failures that only a filter has excused.
-    suspects: Vec<Suspect>,
+    /// Receipts of earlier comparisons, which this base has yet to confirm.
+    earlier: Vec<Receipt>,
+    /// The failures that match no filter yet.
+    waiting: Vec<Suspect>,
+    /// Those that only a filter has excused.
+    screen: Screen,
     /// How many failures the base has not repeated.
     unrepeated: usize,
 }
 
 impl Change<'_> {
-    /// Judges the failures that `plans` have had on the change, all of which have this symptom.
+    /// Judges the failures that `plans` have had on the change, all of which have this symptom. The `earlier`
+    /// receipts may be of any base, since each is used only if this one still fails so.
     pub fn judge(
         &self,
         failure_type: &FailureType,
         known: Vec<Known>,
+        earlier: Vec<Receipt>,
         plans: impl IntoIterator<Item = Plan>,
     ) -> Result<Judgement, TriageError> {
         let (mut accepted, mut inherited) = (Vec::new(), Vec::new());
@@ -110,7 +111,9 @@ impl Change<'_> {
                 repeated: None,
                 of_base: Vec::new(),
                 needless_probes: BTreeSet::new(),
-                suspects: Vec::new(),
+                earlier,
+                waiting: Vec::new(),
+                screen: Screen::default(),
                 unrepeated: 0,
             };
             let unexcused = search.first_unexcused(plans.into_iter())?;
@@ -158,18 +161,31 @@ impl Search<'_> {
                         self.add_repeat(&plan)?
                     }
                     (Some(base), Some(head)) if repeats(&head, &base) => self.add_repeat(&plan)?,
-                    (_, Some(run)) => suspects.push((place, Witness { plan, run })),
+                    (base, Some(run)) => {
+                        let witness = Witness { plan, run };
+                        let fails_on_base = base.iter().any(|run| is_shown(witness.failure(), run));
+                        suspects.push(Suspect { place, witness, fails_on_base });
+                    }
                     (_, None) => {
                         let attribution = Attribution::undecided(Doubt::NotRepeated);
                         return Ok(Some(Unexcused { place, shrunk: None, attribution }));
                     }
                 }
             }
-            if let Some(unexcused) = self.match_all(suspects)? {
+            self.unrepeated += suspects.len();
+            if !suspects.is_empty() {
+                self.confirm_earlier_receipts()?;
+            }
+            self.match_all(suspects)?;
+            if (self.waiting.len() >= WAITING_MAX || plans.peek().is_none())
+                && let Some(unexcused) = self.inherit_all()?
+            {
                 return Ok(Some(unexcused));
             }
         }
-        let Some((place, witness)) = self.most_suspicious()? else { return Ok(None) };
+        let counts = [self.repeats(), self.unrepeated];
+        let suspect = std::mem::take(&mut self.screen).most_suspicious(self.ready, counts)?;
+        let Some(Suspect { place, witness, .. }) = suspect else { return Ok(None) };
         let (shrunk, attribution) = self.compare_near(&witness, &[])?;
         // It has its receipt. A few failures near its plan, or none, say nothing against that.
         let is_outnumbered =
@@ -190,29 +206,99 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Matches failures against the known bugs, and compares the builds near each that none accounts for.
-    fn match_all(&mut self, suspects: Vec<Suspect>) -> Result<Option<Unexcused>, TriageError> {
-        self.unrepeated += suspects.len();
-        let bugs_before = self.inherited.len();
-        let jobs = self.ready.head.jobs();
-        let answers = each_on_threads(jobs, &suspects, |(_, witness)| self.examine(witness))?;
-        for ((place, witness), mut likeness) in suspects.into_iter().zip(answers) {
-            if !matches!(likeness, Likeness::Excused(_)) && self.inherited.len() > bugs_before {
-                likeness = self.examine(&witness)?;
-            }
-            let lacking = match likeness {
-                Likeness::Excused(known) => {
-                    self.add_match(known, (place, witness));
-                    continue;
-                }
-                Likeness::Undecided => witness,
-                Likeness::Other(other, _) => *other,
+    /// Takes those of the earlier receipts whose plans, or variations of them, show their bugs on this base.
+    fn confirm_earlier_receipts(&mut self) -> Result<(), TriageError> {
+        let base = self.ready.base;
+        for Receipt { plan, bug, .. } in std::mem::take(&mut self.earlier) {
+            let Some(bug) = bug.filter(|bug| !self.known().contains(&bug)) else { continue };
+            let is_its = |run: &Run| {
+                has_symptom(run, self.failure_type)
+                    && bug.receipt(base.catalog(), &plan, run).is_ok()
             };
-            if let Some((shrunk, attribution)) = self.inherit(&lacking)? {
-                return Ok(Some(Unexcused { place, shrunk: Some(shrunk), attribution }));
+            if let Some(witness) = reproduce(base, &plan, is_its)? {
+                let plan = Lenient(self.change).adapted(&witness.plan)?;
+                self.inherited.push(Receipt { plan, bug: Some(bug), failures: 0 });
             }
         }
-        Ok(None)
+        Ok(())
+    }
+
+    /// Matches failures against the known bugs. Those that none accounts for are left waiting.
+    fn match_all(&mut self, suspects: Vec<Suspect>) -> Result<(), TriageError> {
+        let jobs = self.ready.head.jobs();
+        let answers = each_on_threads(jobs, &suspects, |suspect| self.examine(&suspect.witness))?;
+        for (suspect, likeness) in suspects.into_iter().zip(answers) {
+            match likeness {
+                Likeness::Excused(known) => self.add_match(known, suspect),
+                Likeness::Undecided => self.waiting.push(suspect),
+                // It may be the same plan with fewer faults, and that is all that lacks a receipt.
+                Likeness::Other(other, _) => {
+                    self.waiting.push(Suspect { witness: *other, ..suspect })
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Finds receipts for the waiting failures, or else gives one that has none. The short plans that fail on
+    /// both builds come first, since they are cheap to shrink, and their filters may account for the others.
+    fn inherit_all(&mut self) -> Result<Option<Unexcused>, TriageError> {
+        let mut studied = BTreeSet::new();
+        loop {
+            self.waiting.sort_by_key(|Suspect { place, witness, fails_on_base }| {
+                Reverse((studied.contains(place), !fails_on_base, witness.run.events))
+            });
+            let Some(suspect) = self.waiting.pop() else { return Ok(None) };
+            let (place, filters) = (suspect.place, self.inherited.len());
+            if studied.insert(place) {
+                self.learn_on_base(&suspect.witness)?;
+                self.waiting.push(suspect);
+            } else if let Some((shrunk, attribution)) = self.inherit(&suspect.witness)? {
+                return Ok(Some(Unexcused { place, shrunk: Some(shrunk), attribution }));
+            }
+            if self.inherited.len() > filters {
+                let waiting = std::mem::take(&mut self.waiting);
+                self.match_all(waiting)?;
+            }
+        }
+    }
+
+    /// Looks for a failure of the base under this one's plan, and makes a filter of that. One that is too
+    /// fragile to vary gives none, since nothing would be known of its probes.
+    fn learn_on_base(&mut self, witness: &Witness) -> Result<(), TriageError> {
+        let (base, failure) = (self.ready.base, witness.failure());
+        if !KnownBug::can_learn(self.failure_type) || self.has_new_probes(witness) {
+            return Ok(());
+        }
+        let lucks = (0..LUCKS_MAX).map(|luck| reroll(&witness.plan, luck));
+        let plans = Vec::from_iter([witness.plan.clone()].into_iter().chain(lucks));
+        let runs = run_until(base, &plans, RunMode::Once, |_, run| is_shown(failure, run))?.runs;
+        let tried =
+            plans.into_iter().zip(runs).filter_map(|(plan, run)| Some(Witness { plan, run: run? }));
+        let Some(of_base) = tried.last().filter(|last| is_shown(failure, &last.run)) else {
+            return Ok(());
+        };
+        let is_known =
+            |bug: &&KnownBug| bug.receipt(base.catalog(), &of_base.plan, &of_base.run).is_ok();
+        if repeats(&witness.run, &of_base.run) || self.known().iter().any(is_known) {
+            return Ok(());
+        }
+        let shrunk = analyse(base, &of_base.plan)?;
+        if !shrunk.variations.is_decisive() {
+            return Ok(());
+        }
+        let mut bug = KnownBug::learn(base, &shrunk)?;
+        bug.widen_to(base.catalog(), &of_base);
+        if !self.known().contains(&&bug) {
+            let plan = Lenient(self.change).adapted(&shrunk.plan)?;
+            self.inherited.push(Receipt { plan, bug: Some(bug), failures: 0 });
+        }
+        Ok(())
+    }
+
+    /// No run of the base can answer for code that it lacks.
+    fn has_new_probes(&self, witness: &Witness) -> bool {
+        !self.ready.new_probes(&witness.run).is_subset(&self.needless_probes)
     }
 
     /// The accepted bugs, and then the inherited ones.
@@ -223,8 +309,7 @@ impl Search<'_> {
     fn examine(&self, witness: &Witness) -> Result<Likeness, TriageError> {
         let head = self.ready.head;
         let mut known = self.known();
-        // No run of the base can answer for code that it lacks.
-        if !self.ready.new_probes(&witness.run).is_subset(&self.needless_probes) {
+        if self.has_new_probes(witness) {
             known.truncate(self.accepted.len());
         }
         KnownBug::examine(&known, witness, head.catalog(), |plan| head.run(plan))
@@ -233,9 +318,7 @@ impl Search<'_> {
     fn add_match(&mut self, known: usize, suspect: Suspect) {
         let Some(inherited) = known.checked_sub(self.accepted.len()) else { return };
         self.inherited[inherited].failures += 1;
-        if self.suspects.len() < SUSPECTS_MAX {
-            self.suspects.push(suspect);
-        }
+        self.screen.add(suspect);
     }
 
     /// Finds a run of the base for a failure that no known bug accounts for. If there is none, this gives the
@@ -317,31 +400,6 @@ impl Search<'_> {
 
     fn repeats(&self) -> usize {
         self.repeated.as_ref().map_or(0, |receipt| receipt.failures)
-    }
-
-    /// The suspect whose plan most often fails on the change alone under other lucks, if that is suspicious.
-    fn most_suspicious(&mut self) -> Result<Option<Suspect>, TriageError> {
-        let mut leads = Vec::from_iter(self.suspects.drain(..).map(|suspect| (0, suspect)));
-        let is_schedule_kept = self.repeats() >= REPEATS_PER_SUSPECT * self.unrepeated;
-        let mut events = 0;
-        for luck in 0..LUCKS_MAX {
-            let plans = leads.iter().map(|(_, (_, witness))| reroll(&witness.plan, luck));
-            let round = compare(self.ready.base, self.ready.head, plans, u64::MAX)?;
-            for ((lead, (_, witness)), pair) in leads.iter_mut().zip(&round.pairs) {
-                let failures = |run: &Option<Run>| {
-                    i64::from(run.as_ref().is_some_and(|run| is_shown(witness.failure(), run)))
-                };
-                *lead += failures(&pair.after) - failures(&pair.before);
-            }
-            events += round.events;
-            leads.sort_by_key(|(lead, _)| -lead);
-            let kept = if events < SUSPECT_EVENTS_MAX { leads.len() - leads.len() / 4 } else { 2 };
-            leads.truncate(kept);
-        }
-        let first = leads.into_iter().next();
-        Ok(first
-            .filter(|(lead, _)| is_schedule_kept || *lead >= SUSPICIOUS_LEAD)
-            .map(|(_, suspect)| suspect))
     }
 }
 

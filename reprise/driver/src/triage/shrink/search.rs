@@ -350,7 +350,11 @@ impl<'a> Search<'a> {
     fn cost(&self, run: &Run) -> u64 {
         // A hang must be waited out.
         let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
-        run.events + if hung { self.whole_run } else { self.least_work() }
+        match run.failure.as_ref().is_some_and(|failure| !failure.kind.is_bug()) {
+            // A check that gives up has first spent all that it may.
+            true => crate::triage::compare::cost(run),
+            false => run.events + if hung { self.whole_run } else { self.least_work() },
+        }
     }
 
     /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
