@@ -23,6 +23,23 @@ All 152 of the store's patches are in another crate than its checks, so the 15 o
 | Follow every `let` | A fix often changes how the asserted value is computed. Only a variable that serves nothing but the assertion is followed. |
 | Follow every field, and parameters | They hold the state that a fix changes. So a limit that is computed or passed on still goes unnoticed. |
 
+### Limits that the check's source does not show
+
+A limit could still come from a parameter, a computed field, another crate or a client program. Following those always gives the 23 above, so runs were asked for a second piece of evidence: a fix changes what the system sends or writes, and a looser check does not.
+`same_conduct.rs` traces up to 20 runs that showed the bug on both builds, and stops at the first that differs. A true fix therefore costs about two traced runs.
+
+| Rule | Result |
+|---|---|
+| Same conduct alone | Refused fixes of state that only an assertion reads. The testbed's lottery and the SDK tests' servers are of that kind, and so is any in-memory invariant whose breach has no effect yet. |
+| **Same conduct, and either a client program is the judge or the edit touches a possible limit** | Chosen. Both signs are needed, and neither is common in a true fix. |
+
+What stays undecidable is `count <= most` in a server whose source is unknown, or where both are assigned to. An edit of either looks the same from outside.
+
+### The gate
+
+A change could add a bug and loosen its check at once, and no run would fail on either build. The gate now compares the source of every check of the base, by the narrow rule, and a difference must be named with `--removed`.
+Of the 166 patches in `zoo` and `zoo/harmless`, none is taken for a change of a check, over the store's 19 properties and assertions.
+
 `--trust-check` is off by default. It gains a `fixed` for an edit that touches the check without loosening it, on the user's word.
 
 A bisection used to call a commit good if it lacked the check. Such a commit may have the bug, so it is now skipped, as is one whose check differs.

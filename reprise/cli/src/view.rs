@@ -5,7 +5,7 @@ use crate::build_choice::BuildChoice;
 use crate::show::note;
 use crate::subject::Subject;
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_driver::explain::{States, list_event, list_files};
+use reprise_driver::explain::{Log, Names, States, list_event, list_files};
 use reprise_driver::runner::{Build, Input, Mode, Run, Runner, Source};
 use reprise_plan::EventKind::{Connection, JobDone, Message, Synced, Timer};
 use reprise_plan::{
@@ -27,9 +27,12 @@ pub struct View {
     // not measured. No journal entry covers it.
     #[arg(long)]
     show: bool,
-    /// Only these nodes' events and states, such as n2 or 0,3
-    #[arg(long = "node", value_name = "NODES", value_delimiter = ',', value_parser = parse_node)]
-    nodes: Vec<NodeId>,
+    /// List only what the machines log, with their starts, stops, roles and faults
+    #[arg(long, conflicts_with_all = ["show", "states", "syscalls"])]
+    logs: bool,
+    /// Only these machines' events and states, by name or number, such as n2 or 0,3
+    #[arg(long = "node", value_name = "NODES", value_delimiter = ',')]
+    nodes: Vec<String>,
     /// Only events from this time on, such as 12.5s
     #[arg(long, value_name = "TIME")]
     from: Option<Span>,
@@ -86,47 +89,56 @@ fn parse_event(text: &str) -> Result<u64, String> {
     text.trim_start_matches('#').parse().map_err(|_| "give an event's number, like 1234".into())
 }
 
-fn parse_node(text: &str) -> Result<NodeId, String> {
-    let number = text.strip_prefix('n').unwrap_or(text).parse();
-    number.map(NodeId).map_err(|_| "give a node's name or number, like n2 or 2".into())
-}
-
 impl View {
+    /// The machines that `--node` names.
+    fn nodes(&self, runner: &mut Runner) -> Result<Vec<NodeId>> {
+        let names = Names::of(&runner.catalog()?);
+        let find = |text: &String| {
+            names.find(text).with_context(|| {
+                format!("--node: there is no {text}; the nodes are {}", names.all().join(", "))
+            })
+        };
+        self.nodes.iter().map(find).collect()
+    }
+
     /// The filters, checked against the build.
     pub fn options(&self, runner: &mut Runner) -> Result<TraceOptions> {
-        let count = runner.catalog()?.nodes;
-        if let Some(node) = self.nodes.iter().find(|node| node.0 >= count) {
-            bail!("--node: there is no {node}; the nodes are n0 to n{}", count - 1);
-        }
         let window = Window {
             from: self.from.unwrap_or(Span::ZERO),
             until: self.until.unwrap_or(Span::micros(u64::MAX)),
         };
         ensure!(window.from < window.until, "--until: it must be later than --from");
         Ok(TraceOptions {
-            nodes: Some(self.nodes.clone()).filter(|nodes| !nodes.is_empty()),
+            nodes: Some(self.nodes(runner)?).filter(|nodes| !nodes.is_empty()),
             window: self.from.or(self.until).map(|_| window),
-            states: self.states,
+            states: self.states || self.logs,
             system_calls: self.syscalls,
             ..TraceOptions::default()
         })
     }
 
     /// The command to run on a node, if one was given.
-    pub fn visit(&self, run: &Run) -> Result<Option<Visit>> {
+    pub fn visit(&self, runner: &mut Runner, run: &Run) -> Result<Option<Visit>> {
         let Some(after_event) = self.exec_at else { return Ok(None) };
         exists("--exec-at", after_event, run)?;
-        let [node] = self.nodes[..] else { bail!("--exec-at: name one node, as in --node n0") };
+        let [node] = self.nodes(runner)?[..] else {
+            bail!("--exec-at: name one node, as in --node n0")
+        };
         Ok(Some(Visit { after_event, node, command: self.command.clone() }))
     }
 
     /// Prints events and states, as asked. `filed` says that the filters went to a trace file.
     pub fn print(&self, runner: &mut Runner, input: &Input, run: &Run, filed: bool) -> Result<()> {
         let options = self.options(runner)?;
-        let by_node = !self.nodes.is_empty() && self.state_at.is_none() && self.disk_at.is_none();
+        let (nodes, names) = (self.nodes(runner)?, Names::of(&runner.catalog()?));
+        let by_node = !nodes.is_empty() && self.state_at.is_none() && self.disk_at.is_none();
         let filtered = by_node || options.window.is_some() || self.states || self.syscalls;
         let mut out = Out(Some(std::io::BufWriter::new(std::io::stdout())));
-        if self.show || (filtered && !filed) {
+        if self.logs {
+            let mut log = Log::new(&names);
+            runner.trace(input, &options, |event| out.print(|| log.lines_of(&event)))?;
+            out.print(|| "\n".into());
+        } else if self.show || (filtered && !filed) {
             runner.trace(input, &options, |event| out.print(|| list_event(&event)))?;
             out.print(|| "\n".into());
         }
@@ -145,12 +157,12 @@ impl View {
                     states.follow(event);
                 }
             })?;
-            out.print(|| states.list(&self.nodes) + "\n");
+            out.print(|| states.list(&nodes) + "\n");
         }
         if let Some(event) = self.disk_at {
             exists("--disk-at", event, run)?;
             let mut files = files_at(runner, input, event, self.export.is_some())?;
-            files.retain(|file| self.nodes.is_empty() || self.nodes.contains(&file.node));
+            files.retain(|file| nodes.is_empty() || nodes.contains(&file.node));
             out.print(|| list_files(&files) + "\n");
             if let Some(folder) = &self.export {
                 export(&files, folder)

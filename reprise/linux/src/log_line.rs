@@ -8,10 +8,10 @@ const LEVEL_FIELDS: [&str; 2] = ["level", "severity"];
 const REDUNDANT_FIELDS: [&str; 7] = ["time", "timestamp", "ts", "pid", "node", "host", "hostname"];
 
 /// A line as a person would want to read it. One that is a JSON object with a message becomes its
-/// level, its message and its other short fields. Any other line stays as it is.
+/// level, its message and its other short fields. Any other line loses only its colours.
 pub fn readable_line(line: &str) -> String {
     let fields = line.starts_with('{').then(|| serde_json::from_str(line).ok()).flatten();
-    fields.and_then(unpack).unwrap_or_else(|| line.into())
+    fields.and_then(unpack).unwrap_or_else(|| anstream::adapter::strip_str(line).to_string())
 }
 
 fn unpack(mut fields: Map<String, Value>) -> Option<String> {
@@ -43,6 +43,7 @@ mod tests {
     fn a_json_line_is_reduced_to_what_the_trace_does_not_say() {
         let line = r#"{"ts":17,"level":"warn","msg":"slow disk","took":"2s","stack":"a\nb"}"#;
         assert_eq!(readable_line(line), "warn slow disk took=2s");
+        assert_eq!(readable_line("\x1b[33m WARN\x1b[0m slow\tdisk"), " WARN slow\tdisk");
         for other in ["{broken", r#"{"count":1}"#, "plain words"] {
             assert_eq!(readable_line(other), other);
         }

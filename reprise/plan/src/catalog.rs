@@ -10,6 +10,9 @@ pub struct Catalog {
     pub system: String,
     /// The number of nodes.
     pub nodes: u8,
+    /// The host name of each node, and then of each machine that runs a client program. Handlers have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub host_names: Vec<String>,
     /// The roles at which faults can be aimed.
     pub roles: Vec<String>,
     /// The kinds of message between nodes.

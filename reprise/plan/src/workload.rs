@@ -53,6 +53,9 @@ pub struct Workload {
     /// A command of the user's, with which to look at a node.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub visit: Option<Visit>,
+    /// Variables that are added to the environment of each machine's program, as for more logging.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub environment: BTreeMap<String, String>,
 }
 
 /// A command that runs beside an executable. No new fault strikes from then on, and the run ends with it.

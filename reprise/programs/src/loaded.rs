@@ -27,6 +27,7 @@ pub struct Loaded {
     pub properties: Vec<Property>,
     pub initial_files: Vec<Vec<InitialEntry>>,
     pub client_ports: Vec<u16>,
+    pub host_names: Vec<String>,
     pub node_settings: Vec<&'static str>,
     pub runbook: Vec<reprise::Step>,
     pub commands: runbook::Commands,
@@ -93,6 +94,7 @@ pub fn load(bundle: Bundle, image: Image) {
         step_targets: Vec::from_iter(
             description.runbook.iter().filter_map(|it| Some((it.name.clone(), it.target.clone()?))),
         ),
+        host_names: description.machines.iter().map(|machine| machine.hostname.clone()).collect(),
         client_ports: (0..description.nodes).map(client_port).collect(),
         probes: description.trial.probes.iter().map(probe).collect(),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),

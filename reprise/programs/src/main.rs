@@ -26,6 +26,7 @@ mod system;
 mod tester_files;
 mod tmpfs;
 mod unused;
+mod wire;
 
 use std::path::Path;
 use std::process::exit;

@@ -73,6 +73,8 @@ pub struct Pending {
     pub visit: Vec<String>,
     /// The machine on which that is running.
     pub visited: Option<NodeId>,
+    /// The variables that the plan adds to the environment of every machine's program.
+    pub environment: BTreeMap<String, String>,
     /// Each machine's process while it lives, for a finding to describe.
     pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
@@ -133,7 +135,8 @@ impl ProgramNode {
             host.exit(format_args!("its tmpfs could not be emptied: {error}"));
             return booted;
         }
-        let command = command(machine, node, host, settings);
+        let mut command = command(machine, node, host, settings);
+        command.environment.extend(booted.pending.borrow().environment.clone());
         if machine.is_final {
             host.set_timer(TimerId(0), booted.pending.borrow().planned_length);
             booted.waiting = Some(command);

@@ -26,6 +26,7 @@ pub fn catalog<S: System>() -> Catalog {
     let catalog = Catalog {
         system: spec.name.into(),
         nodes: spec.nodes,
+        host_names: machines.host_names.to_vec(),
         roles: owned(spec.roles),
         message_kinds: owned(spec.message_kinds),
         operations: owned(spec.operations),

@@ -5,7 +5,7 @@ use crate::Profile;
 use reprise_driver::runner::{Build, Input, RunError, Runner};
 use reprise_driver::triage::{
     Counterexample, FailureType, Oracle, Seeds, Source, TriageError, Verdict, Verification,
-    changed_check, deleted_check, verify,
+    changed_check, deleted_check, has_same_conduct, verify,
 };
 use reprise_plan::{Failure, FailureKind, Plan, Seed};
 
@@ -87,9 +87,11 @@ impl FixCheck<'_> {
                 seen.unchecked_property = deleted_check(&bug, &sources[0], &sources[1]);
                 if seen.unchecked_property.is_none() && !self.is_check_trusted {
                     seen.changed_check = changed_check(&bug, &sources[0], &sources[1]);
+                    seen.has_same_conduct = seen.changed_check.is_none()
+                        && has_same_conduct(&bug, &seen.catches, [before, after])?;
                 }
             }
-            if seen.unchecked_property.is_some() || seen.changed_check.is_some() {
+            if seen.doubts_the_check() {
                 seen.verdict = Verdict::Inconclusive;
             }
         }

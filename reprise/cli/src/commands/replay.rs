@@ -6,6 +6,7 @@ use crate::view::View;
 use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, ensure};
 use console::style;
+use reprise_driver::explain::Names;
 use reprise_driver::runner::{Input, Run, Runner};
 use reprise_plan::{FailureKind, TraceHash};
 use serde_json::json;
@@ -20,18 +21,31 @@ pub struct Args {
     /// Write the full trace here, one event's JSON to a line
     #[arg(long, value_name = "FILE")]
     trace: Option<PathBuf>,
+    /// Add this variable to the environment of every executable, such as RUST_LOG=debug; may be repeated
+    #[arg(long, value_name = "NAME=VALUE", value_parser = parse_variable)]
+    env: Vec<(String, String)>,
     #[command(flatten)]
     view: View,
 }
 
+fn parse_variable(text: &str) -> Result<(String, String), &'static str> {
+    let (name, value) = text.split_once('=').unwrap_or_default();
+    if name.is_empty() {
+        return Err("give a name and a value, like RUST_LOG=debug");
+    }
+    Ok((name.into(), value.into()))
+}
+
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let subject = args.subject.resolve(cx)?;
+    let mut subject = args.subject.resolve(cx)?;
     subject.named.check_output("--trace", args.trace.as_deref())?;
-    let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));
+    let mut runner = Runner::new(&subject.build);
+    let usual = add_to_environment(&mut subject, &mut runner, args.env)?;
+    let input = Input::Plan(&subject.plan);
     let options = args.view.options(&mut runner)?;
     runner.begin_second_run(&subject.plan)?;
     let run = subject.check(&mut runner)?;
-    if let Some(visit) = args.view.visit(&run)? {
+    if let Some(visit) = args.view.visit(&mut runner, &run)? {
         return crate::visit::run(&subject, &mut runner, visit);
     }
     if let Some(path) = &args.trace {
@@ -45,10 +59,43 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
     let recorded_hash = runner.compare_with_recorded(&subject.plan, &run)?;
     args.view.print(&mut runner, &input, &run, args.trace.is_some())?;
     args.view.debug(cx, &args.subject.build, &subject, &run)?;
-    if let (Named::Finding(stored), None) = (&subject.named, &run.failure) {
+    if let Some(usual) = usual {
+        note(compare_ends(&usual, &run));
+    } else if let (Named::Finding(stored), None) = (&subject.named, &run.failure) {
         note(format_args!("note: {} did not show in this run", stored.finding.id));
     }
     Ok(answer(cx, &subject, &run, recorded_hash))
+}
+
+/// Puts these variables into the plan. If there are any, gives the run as it was without them.
+fn add_to_environment(
+    subject: &mut Subject,
+    runner: &mut Runner,
+    variables: Vec<(String, String)>,
+) -> Result<Option<Run>> {
+    if variables.is_empty() {
+        return Ok(None);
+    }
+    ensure!(
+        Names::of(&runner.catalog()?).are_of_executables(),
+        "--env: it needs a --system of executables that this version of reprise has built"
+    );
+    let usual = runner.run(&Input::Plan(&subject.plan))?;
+    subject.plan.workload.environment.extend(variables);
+    subject.plan.recorded = None;
+    Ok(Some(usual))
+}
+
+/// A program that logs more may also take another path, and then its log explains nothing.
+fn compare_ends(usual: &Run, changed: &Run) -> String {
+    let summary = |run: &Run| run.failure.as_ref().map(|failure| failure.summary.clone());
+    match summary(usual) {
+        same if same == summary(changed) => {
+            "note: with --env, the run ends as it does without".into()
+        }
+        None => "warning: --env has changed the run, which passes without it".into(),
+        Some(failure) => format!("warning: --env has changed the run. Without it: {failure}"),
+    }
 }
 
 /// Checks that a trace is of the run that it is shown with.

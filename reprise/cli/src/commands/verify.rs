@@ -197,7 +197,7 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             answer.exit = Exit::Inconclusive;
         }
     }
-    if cx.bisect && (seen.unchecked_property.is_some() || seen.changed_check.is_some()) {
+    if cx.bisect && seen.doubts_the_check() {
         answer.text += &show::paragraph(
             "This commit may have the bug without showing it, so the bisection skips it. If git ends \
              with a list of skipped commits, the bug came at or before the first bad one.",
@@ -310,6 +310,7 @@ fn answer(
         "seeds": seen.seeds,
         "comparison": seen.before.as_ref().map(|_| seen.counts),
         "changed_check": seen.changed_check,
+        "same_conduct": seen.has_same_conduct,
         "violation": seen.counterexample.as_ref().map(|it| &it.failure),
         "cpu_seconds": seen.cpu.as_secs_f64(),
     });
@@ -428,6 +429,12 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
             "Nothing fails, but the edit changes {part}, which is part of the check that failed. \
              Verify the fix apart from that change, or give --trust-check if the check is as strict \
              as it was."
+        ),
+        (None, _) if seen.has_same_conduct => format!(
+            "Nothing fails, but in {} runs that showed the bug this build sends and writes just what \
+             the old one did. So the edit may only have loosened the check. Give --trust-check if the \
+             check is as strict as it was.",
+            seen.catches.len()
         ),
         (None, _) if seen.unswept > 0 => format!(
             "Nothing fails, but the plan's faults wait for a number of calls, and the edit may have \

@@ -23,7 +23,7 @@ use reprise_campaign::{
     Batch, CampaignId, CampaignStatus, Finding, GateTerms, Goal, Report, State,
 };
 use reprise_driver::runner::{Build, BuildId, Runner};
-use reprise_driver::triage::{Allowance, Change, FailureType, Oracle, unformatted};
+use reprise_driver::triage::{Allowance, Change, FailureType, Oracle, changed_checks, unformatted};
 use reprise_farm::Loan;
 use reprise_plan::{Catalog, FailureKind, Seed};
 use std::collections::{BTreeMap, BTreeSet};
@@ -79,7 +79,13 @@ pub fn prepare(
     if base.id() == head.id() {
         note("note: the base is the very build that is hunted, so every bug is inherited");
     }
-    let lost_checks = lost_checks(&of_base, &of_head);
+    let mut lost_checks = lost_checks(&of_base, &of_head);
+    let properties = of_base.properties.iter().map(|(name, _)| name);
+    let names = properties.chain(&of_base.assertions);
+    for (name, part) in changed_checks(names, &base.sources(), &head.sources()) {
+        note(format_args!("note: the change edits {part}, which is part of the check `{name}`"));
+        lost_checks.insert(name);
+    }
     for name in &options.removed {
         if !lost_checks.contains(name) {
             note(format_args!("note: --removed: the change has not removed or altered `{name}`"));

@@ -137,6 +137,20 @@ fn a_check_that_only_the_base_has_is_undecided_until_it_is_named_as_removed() {
 }
 
 #[test]
+fn a_check_whose_source_has_changed_is_undecided_until_it_is_named() {
+    let workdir = Workdir::new();
+    std::fs::copy(&*crate::workdir::CLEAN, workdir.path("base")).unwrap();
+    std::fs::copy(&*crate::workdir::CLEAN, workdir.path("head")).unwrap();
+    let hunt = "hunt --build ./head --base ./base --seeds 0..2 -j1";
+    workdir.edit_source("head", "clients.write(conn, &[kind]);", "clients.write(conn, &[TAKE]);");
+    workdir.json(0, hunt);
+
+    workdir.edit_source("head", "ticket < floor", "ticket+9<floor");
+    assert!(text(&workdir.json(2, hunt)["shortfall"]).contains("`fresh_reads`"));
+    workdir.json(0, &format!("{hunt} --removed fresh_reads --removed unique_tickets"));
+}
+
+#[test]
 fn a_base_that_does_not_exist_is_an_error() {
     let reply = Workdir::new().run("hunt --build CLEAN --base nowhere");
     reply.text(2);

@@ -1,5 +1,6 @@
 //! Ways to look inside a system of executables that has failed.
 
+use crate::ready_made::over_http;
 use crate::run;
 use crate::steering::{machine, system};
 use serde_json::json;
@@ -25,6 +26,30 @@ fn the_plan_that_a_hunt_prints_is_explained_on_its_own_build() {
     let story = workdir.run(&format!("explain {plan} --no-shrink")).text(1);
     assert!(story.contains("liveness"), "{story}");
     assert!(story.contains(&hunt["build_id"].as_str().unwrap()[..12]), "{story}");
+}
+
+#[test]
+fn a_wrong_reply_is_followed_into_its_server_whose_log_can_be_read() {
+    let workdir = over_http("no_sync");
+    let file = workdir.read("reprise.toml").replace("[[node]]", "[[node]]\nhostname = 'vault'");
+    workdir.write("reprise.toml", &file);
+    let hunt = run(&workdir, 1, "hunt --seeds 0..10 --jobs 2 --first");
+    let id = hunt["findings"][0]["id"].as_str().unwrap();
+
+    let story = workdir.run(&format!("explain {id}")).text(1);
+    let story = Vec::from_iter(story.split_whitespace()).join(" ");
+    for words in ["vault answered at", "having finished no sync", "It had restarted", " for GET /k"]
+    {
+        assert!(story.contains(words), "{words}: {story}");
+    }
+    assert!(!story.contains("HTTP/1"), "{story}");
+
+    let log = workdir.run(&format!("replay {id} --logs --node vault")).text(1);
+    assert!(log.matches("vault [starts]").count() >= 2 && log.contains("vault [down: "), "{log}");
+    assert!(log.contains("vault listening, quietly\n"), "{log}");
+    let verbose = workdir.run(&format!("replay {id} --logs --env LEVEL=loudly"));
+    assert!(verbose.text(1).contains("listening, loudly"));
+    assert!(verbose.errors().contains("ends as it does without"), "{}", verbose.errors());
 }
 
 #[test]

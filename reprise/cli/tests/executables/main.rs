@@ -13,6 +13,7 @@ mod histories;
 mod history_lines;
 mod known_bugs;
 mod lines;
+mod looser_checks;
 mod operators;
 mod pace;
 mod phases;

@@ -39,6 +39,7 @@ def answer(method: str, key: str, body: str) -> tuple[int, object]:
 DIRECTORY = os.open(".", os.O_RDONLY)
 os.fsync(DIRECTORY)
 listener = socket.create_server(("", 8080))
+print(f"2020-01-01T00:00:00Z \x1b[32mlistening\x1b[0m, {os.getenv('LEVEL', 'quietly')}", flush=True)
 STARTED_AT = time.monotonic() if os.listdir() else -1
 while True:
     with listener.accept()[0] as connection, connection.makefile() as stream:

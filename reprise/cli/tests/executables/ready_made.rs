@@ -13,7 +13,7 @@ swap = { request = "PUT /k{key}", body = '{"value": "{value}", "if": "{expected}
 "#;
 const SHORT: &str = "[profile]\nduration = '5s'\ncalm = '5s'\n";
 
-fn over_http(mistake: &str) -> Workdir {
+pub fn over_http(mistake: &str) -> Workdir {
     let workdir = Workdir::new();
     workdir.write("server.py", include_str!("ready_made.py"));
     let node =

@@ -16,6 +16,8 @@ mod experiments;
 mod followed;
 mod gather;
 mod listing;
+mod log;
+mod names;
 mod page;
 mod replayer;
 mod report;
@@ -23,6 +25,8 @@ mod terminal;
 mod words;
 
 pub use listing::{States, list_event, list_files};
+pub use log::Log;
+pub use names::Names;
 pub use replayer::{BuildReplayer, Replayer};
 pub use terminal::Length;
 pub use words::printable;

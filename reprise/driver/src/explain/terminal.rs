@@ -14,10 +14,11 @@ pub const BOLD: Style = Style::new().bold();
 pub const DIM: Style = Style::new().dimmed();
 pub const ALARM: Style = AnsiColor::Red.on_default().bold();
 pub const FAULT: Style = AnsiColor::Yellow.on_default();
-const PROCESS: Style = AnsiColor::Cyan.on_default();
+pub const PROCESS: Style = AnsiColor::Cyan.on_default();
 
 /// The lines of a short report. The command that prints it adds one or two.
 const SCREEN: usize = 48;
+const EVIDENCE_ON_SCREEN: usize = 6;
 /// An unshrunk plan has hundreds of faults. Only this many, the latest, are listed.
 const FAULT_LIMIT: usize = 12;
 /// The full report lists this many of a power loss's changes, histories, and places in the source.
@@ -59,7 +60,7 @@ pub fn print(report: &Report, width: usize, length: Length) -> String {
         Length::Screen => {
             "explain --full adds more events and the source; --follow KEY, --html FILE"
         }
-        Length::Full => "add --show, --state-at EVENT, --disk-at EVENT or --debug-at EVENT",
+        Length::Full => "add --logs, --show, --state-at EVENT, --disk-at EVENT or --debug-at EVENT",
     };
     out.row("        ", DIM, hint, ALWAYS);
     out.finish()
@@ -74,8 +75,17 @@ fn verdict(out: &mut Sheet, report: &Report) {
         out.row("Promised  ", PLAIN, &report.promise, ALWAYS);
     }
     out.row("Observed  ", BOLD, &report.summary, ALWAYS);
+    // A backtrace begins with what matters. A list of calls ends with the one whose answer is wrong.
+    let first_shown = match report.answer {
+        Some(_) => report.evidence.len().saturating_sub(EVIDENCE_ON_SCREEN),
+        None => 0,
+    };
     for (place, line) in report.evidence.iter().enumerate() {
-        out.row("          ", PLAIN, line, if place < 6 { HIGH } else { LOW });
+        let is_shown = (first_shown..first_shown + EVIDENCE_ON_SCREEN).contains(&place);
+        out.row("          ", PLAIN, line, if is_shown { HIGH } else { LOW });
+    }
+    if let Some(answer) = &report.answer {
+        out.row("Answer    ", PLAIN, answer, ALWAYS);
     }
 }
 
@@ -93,7 +103,7 @@ fn faults(out: &mut Sheet, report: &Report) {
         let at = fault.at.map(clock).unwrap_or_default();
         let margin = format!("  {:<name_width$} {at:>11}  ", fault.name);
         let blank = " ".repeat(margin.len());
-        out.row(&margin, FAULT, &fault.text, ALWAYS);
+        out.row(&margin, FAULT, &report.names.put_into(&fault.text), ALWAYS);
         for note in &fault.notes {
             out.row(&blank, DIM, note, LOW);
         }
@@ -121,7 +131,13 @@ fn faults(out: &mut Sheet, report: &Report) {
     }
     for (heading, text) in &report.setting {
         let is_news = *heading != "Load" && !text.starts_with("all at");
-        out.row(&format!("  {heading:<9}"), PLAIN, text, if is_news { LOW } else { FULL_ONLY });
+        let weight = match *heading {
+            "Machines" => HIGH,
+            "Roles" if report.names.are_of_executables() => HIGH,
+            _ if is_news => LOW,
+            _ => FULL_ONLY,
+        };
+        out.row(&format!("  {heading:<9}"), PLAIN, text, weight);
     }
 }
 
@@ -169,7 +185,8 @@ fn steps(out: &mut Sheet, report: &Report) {
     let widest = |cell: &dyn Fn(&Step) -> usize| report.steps.iter().map(cell).max().unwrap_or(0);
     let time_width = widest(&|step| clock(step.at).len());
     let event_width = widest(&|step| step.event.to_string().len());
-    let who_width = widest(&|step| who(report, step).len()).min(8);
+    let longest_name = report.names.all().iter().map(String::len).max().unwrap_or(0);
+    let who_width = widest(&|step| who(report, step).len()).min(longest_name.max(8));
     for step in &report.steps {
         let (sign, style) = match step.tone {
             Tone::Evidence => ('►', ALARM),
@@ -219,10 +236,13 @@ fn last_folder(place: &str) -> &str {
 /// `n2`, or for several nodes `n0,2,3` or `all`.
 fn who(report: &Report, step: &Step) -> String {
     let nodes = step.who.iter().filter(|who| who.starts_with('n')).count();
+    let (numbered, named) = (step.who.join(","), report.names.put_into(&step.who.join(",")));
     if nodes > 1 && nodes == report.nodes {
         "all".into()
+    } else if named == numbered {
+        numbered.replace(",n", ",")
     } else {
-        step.who.join(",").replace(",n", ",")
+        printable(&named)
     }
 }
 

@@ -9,6 +9,16 @@ pub fn clock(time: Span) -> String {
     format!("{}.{:06}s", micros / 1_000_000, micros % 1_000_000)
 }
 
+/// A log line without the date and time that begin it, since an event has its own.
+pub fn without_time(line: &str) -> &str {
+    let is_in_time = |one: char| one.is_ascii_digit() || "-/:.,TZ+ ".contains(one);
+    let start = &line[..line.len() - line.trim_start_matches(is_in_time).len()];
+    // It ends with the word that has the time of day.
+    let end = start.rfind(':').and_then(|colon| Some(colon + start[colon..].find(' ')?));
+    let has_date = start.matches(['-', '/']).count() >= 2;
+    end.filter(|_| has_date).map_or(line, |end| line[end..].trim_start())
+}
+
 /// A length of time, to three significant digits.
 pub fn roughly(span: Span) -> Span {
     let micros = span.as_micros();
@@ -157,6 +167,15 @@ mod tests {
     fn lengths_of_time_are_rounded_to_three_digits() {
         let rounded = [0, 7, 1_234, 2_999_600].map(|micros| roughly(Span::micros(micros)));
         assert_eq!(join(rounded, " "), "0s 7us 1.23ms 3s");
+    }
+
+    #[test]
+    fn a_line_loses_the_time_that_begins_it_and_nothing_else() {
+        assert_eq!(without_time("2020-01-01T00:00:01.25Z  TRACE raft: up"), "TRACE raft: up");
+        assert_eq!(without_time("2020/01/01 00:00:01 3 nodes are up"), "3 nodes are up");
+        for kept in ["10.0.0.1:80 is down", "1-2-3 go", "2020-01-01T00:00:01Z"] {
+            assert_eq!(without_time(kept), kept);
+        }
     }
 
     #[test]

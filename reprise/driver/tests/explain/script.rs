@@ -27,6 +27,7 @@ impl Script {
     pub fn new(faults: serde_json::Value) -> Script {
         let site = SiteInfo { name: "lease.renewed".into(), location: "src/lease.rs:40".into() };
         let catalog = Catalog {
+            host_names: Vec::new(),
             assertions: Vec::new(),
             faults: None,
             package: None,

@@ -65,6 +65,7 @@ impl Toy {
     pub fn with(bugs: &[Bug]) -> Toy {
         let site = |name: &str| SiteInfo { name: name.into(), location: String::new() };
         let catalog = Catalog {
+            host_names: Vec::new(),
             assertions: Vec::new(),
             faults: None,
             package: None,
@@ -385,6 +386,7 @@ pub fn plan(seed: u64, extra: impl IntoIterator<Item = Fault>) -> Plan {
             only_during: None,
             read_after_write: None,
             visit: None,
+            environment: Default::default(),
             choices: Default::default(),
         },
         faults: everyday.chain(extra).collect(),

@@ -16,6 +16,8 @@ use std::collections::BTreeMap;
 
 /// With more transfers in doubt on one account, not every choice of them is tried.
 const IN_DOUBT_MAX: usize = 12;
+/// In naming a stale read, so many transfers in a row are tried in any order.
+const REORDERED_MAX: usize = 3;
 /// Evidence lists this many of an account's latest transfers.
 const SHOWN_MAX: usize = 8;
 
@@ -84,6 +86,7 @@ fn check_accounts(
     let mut accounts = FxHashMap::<Word, Account>::default();
     // For each open read and account, how many transfers were due when the read began.
     let mut due_at_start = FxHashMap::default();
+    let mut accounts_ending_right = FxHashMap::default();
     let (mut is_tested, is_final) = (false, run.final_reads(run.calls(Verb::Transfer)));
     for &(_, event, call) in events {
         let words = history.arguments(call);
@@ -114,20 +117,27 @@ fn check_accounts(
                     let (name, balance) = (history.text(key), history.amount(balance));
                     let is_explained = account.explains(balance - opening, settled);
                     *only_bounded += u64::from(is_explained.is_none());
-                    if is_explained == Some(false) && !run.seeks("lost or repeated transfer") {
+                    if is_explained == Some(false) {
+                        let ends_right = *accounts_ending_right
+                            .entry(key)
+                            .or_insert_with(|| is_last_read_right(run, opening, events, key));
+                        let is_stale = ends_right && account.once_held(balance - opening, settled);
+                        let (anomaly, remark) = match is_stale {
+                            true => ("stale read", "it held that earlier. Its last read is right"),
+                            false => (
+                                "lost or repeated transfer",
+                                "those in doubt do not explain the difference",
+                            ),
+                        };
+                        if run.seeks(anomaly) {
+                            let summary = format!(
+                                "`{name}` holds {balance}, but its confirmed transfers leave {}, and \
+                                 {remark}.",
+                                opening + account.change
+                            );
+                            return Err(account.anomaly(run, anomaly, summary, call));
+                        }
                         wrong.insert(call);
-                    } else if is_explained == Some(false) {
-                        let summary = format!(
-                            "`{name}` holds {balance}, but its confirmed transfers leave {}, and \
-                             those in doubt do not explain the difference.",
-                            opening + account.change
-                        );
-                        return Err(account.anomaly(
-                            run,
-                            "lost or repeated transfer",
-                            summary,
-                            call,
-                        ));
                     } else if balance < 0 && !ledger.may_overdraw {
                         let summary = format!("`{name}` holds {balance}.");
                         return Err(account.anomaly(run, "overdraft", summary, call));
@@ -140,6 +150,37 @@ fn check_accounts(
         }
     }
     Ok(is_tested)
+}
+
+/// Whether an account's last read is explained, so that no transfer of its own was lost or repeated for good.
+fn is_last_read_right(
+    run: &Run,
+    opening: i128,
+    events: &[(Moment, Event, CallId)],
+    key: Word,
+) -> bool {
+    let history = run.history;
+    let (mut account, mut due_at_start) = (Account::default(), FxHashMap::default());
+    let mut is_right = false;
+    for &(_, event, call) in events {
+        match (event, history.arguments(call)) {
+            (Event::Sent | Event::Due, &[name, from, to, amount])
+                if (from == key) != (to == key) =>
+            {
+                let amount = history.amount(amount);
+                account.note(event, name, call, if from == key { -amount } else { amount });
+            }
+            (Event::Sent | Event::Due, _) => {}
+            (Event::ReadBegins, _) => _ = due_at_start.insert(call, account.due.len()),
+            (Event::ReadEnds, keys) => {
+                if let Some(place) = keys.iter().position(|&read| read == key) {
+                    let change = history.amount(history.output(call)[place]) - opening;
+                    is_right = account.explains(change, due_at_start[&call]) == Some(true);
+                }
+            }
+        }
+    }
+    is_right
 }
 
 fn check_total(run: &Run, ledger: &Ledger, call: CallId) -> Checked {
@@ -199,6 +240,21 @@ impl Account {
         let mut effects = Vec::from_iter(overlapping.chain(self.in_doubt.values().map(|it| it.1)));
         effects.sort_unstable_by_key(|effect| effect.abs());
         Some(has_subset(&effects, bounds, wanted))
+    }
+
+    /// Whether it had changed by this much at some time before `settled` transfers were due. Transfers that were
+    /// confirmed at about the same time may have happened in another order.
+    fn once_held(&self, change: i128, settled: usize) -> bool {
+        let in_doubt = self.in_doubt.values().take(REORDERED_MAX);
+        let mut earlier = 0;
+        (0..settled).any(|count| {
+            let next = self.due[count..].iter().take(REORDERED_MAX);
+            let effects = Vec::from_iter(next.chain(in_doubt.clone()).map(|&(_, effect)| effect));
+            let sum = |sign| effects.iter().filter(|effect| effect.signum() == sign).sum();
+            let wanted = change - earlier;
+            earlier += self.due[count].1;
+            has_subset(&effects, [sum(-1), sum(1)], wanted)
+        })
     }
 
     fn anomaly(&self, run: &Run, name: &'static str, summary: String, call: CallId) -> Failure {

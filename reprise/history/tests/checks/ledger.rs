@@ -18,6 +18,8 @@ fn each_anomaly_is_named() {
             ("wrong total", &retried("7 10")),
             ("lost or repeated transfer", &retried("4 16")),
             ("lost or repeated transfer", &retried("10 10")),
+            ("stale read", &retried("10 10; 2 balances a b; 2 ok 7 13")),
+            ("lost or repeated transfer", &retried("4 16; 2 balances a b; 2 ok 7 13")),
             ("lost or repeated transfer", "1 transfer t a b 3; 1 fail; 2 balances a; 2 ok 7"),
             ("lost or repeated transfer", "1 transfer t a b 3; 2 balances a; 2 ok 8"),
             (

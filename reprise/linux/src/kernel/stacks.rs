@@ -104,7 +104,13 @@ impl Kernel {
         let frames = self.detailed_stack(id).frames.into_iter().filter(|frame| !frame.is_library);
         let places =
             frames.filter_map(|it| Some(format!("{} in {}", it.source?, short_name(&it.function))));
-        places.take(CALLERS_MAX).collect()
+        let mut places = Vec::from_iter(places);
+        // Dependencies have absolute paths, and may go many calls deep. The innermost says enough of those.
+        if let Some(own @ 1..) = places.iter().position(|place| !place.starts_with('/')) {
+            places.drain(1..own);
+        }
+        places.truncate(CALLERS_MAX);
+        places
     }
 
     /// The current thread, and the line of the program's own at which it is.

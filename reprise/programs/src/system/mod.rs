@@ -22,6 +22,7 @@ use crate::pack::trial;
 use crate::readiness::{Readiness, WAIT_FOR_SERVICE};
 use crate::runbook::{Guest, OPERATOR};
 use crate::unused::UnusedInput;
+use crate::wire;
 use reprise::history::Recorder;
 use reprise::registers::RegisterClients;
 use reprise::{
@@ -35,8 +36,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 const SYNC_KEEPS_NAME: &str = "sync_keeps_name";
-/// A trace shows this much of what is sent at once on a connection.
-const DESCRIBED_CHARACTERS: usize = 160;
 
 pub struct Programs {
     pending: Rc<RefCell<Pending>>,
@@ -127,6 +126,8 @@ impl System for Programs {
             step_targets: &loaded.step_targets,
             required_probes: &loaded.required_probes,
             assertions: &loaded.assertions,
+            host_names: &loaded.host_names,
+            conversation: Some(|| Box::<wire::Protocol>::default()),
         }
     }
 
@@ -144,6 +145,7 @@ impl System for Programs {
                     unready: readiness.awaited_machines(),
                     composer,
                     visit,
+                    environment: setup.workload.environment.clone(),
                     ..Pending::default()
                 }
                 .into(),
@@ -409,11 +411,7 @@ impl System for Programs {
     }
 
     fn describe_stream(bytes: &[u8]) -> String {
-        let text = clients::describe_redis(bytes).unwrap_or_else(|| describe_bytes(bytes));
-        match text.char_indices().nth(DESCRIBED_CHARACTERS) {
-            Some((end, _)) => format!("{}... ({} bytes)", &text[..end], bytes.len()),
-            None => text,
-        }
+        wire::describe_alone(bytes)
     }
 
     fn has_role(node: &ProgramNode, role: &str) -> bool {
@@ -436,23 +434,6 @@ fn bug_first(
         Err(bug) if is_bug(&bug) => Err(bug),
         Err(unsupported) => Err(next().err().filter(is_bug).unwrap_or(unsupported)),
     }
-}
-
-/// Text is quoted. Of binary data, a trace shows the length, the start and any words in it.
-fn describe_bytes(bytes: &[u8]) -> String {
-    const START_BYTES: usize = 12;
-    const WORD_BYTES_MIN: usize = 6;
-    const WORDS_MAX: usize = 4;
-    let is_text = |byte: &&u8| byte.is_ascii_graphic() || byte.is_ascii_whitespace();
-    if bytes.iter().filter(is_text).count() >= bytes.len() * 3 / 4 {
-        return bytes.escape_ascii().to_string();
-    }
-    let start: String = bytes.iter().take(START_BYTES).map(|byte| format!("{byte:02x}")).collect();
-    let more = if bytes.len() > START_BYTES { "..." } else { "" };
-    let words = bytes.split(|byte| !byte.is_ascii_alphanumeric() && !b"-./:_".contains(byte));
-    let words = words.filter(|word| word.len() >= WORD_BYTES_MIN).take(WORDS_MAX);
-    let words: String = words.map(|word| format!(" \"{}\"", word.escape_ascii())).collect();
-    format!("{} bytes 0x{start}{more}{words}", bytes.len())
 }
 
 impl Programs {

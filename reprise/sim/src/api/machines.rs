@@ -38,6 +38,16 @@ pub struct Machines {
     pub assertions: &'static [String],
     /// The steps of the runbook whose target must have a role, each with that role.
     pub step_targets: &'static [(String, String)],
+    /// By machine, the names that explanations use in place of `n0` and so on.
+    pub host_names: &'static [String],
+    /// Begins to read a new TCP connection, for traces.
+    pub conversation: Option<fn() -> Box<dyn Conversation>>,
+}
+
+/// Puts the writes on one TCP connection into words, knowing all that came before them.
+pub trait Conversation {
+    /// With `None`, [`System::describe_stream`](crate::System::describe_stream) is asked.
+    fn describe(&mut self, is_from_caller: bool, bytes: &[u8]) -> Option<String>;
 }
 
 /// A file or directory that exists, durably, before the first boot. So do the directories above it.

@@ -13,7 +13,7 @@ mod watcher;
 pub use clients::{Answer, Arrival, ClientEvent, Clients, Directed, Rng};
 pub use inspector::{Damage, DamageKind, DiskWork, FiredFault, Inspector, Observation};
 pub use keys::KeyDistribution;
-pub use machines::{InitialEntry, Machines, fill_in_settings};
+pub use machines::{Conversation, InitialEntry, Machines, fill_in_settings};
 pub use os_calls::{EntropyUsed, OsCalls, OsShim};
 pub use runbook::{AllowedLoss, BegunStep, Errand, Finished, Stage, Step, Tool, Whom};
 pub use service::{AVAILABILITY, Operation, Service, ServiceLimits, Tolerance};

@@ -67,6 +67,7 @@ impl Expansion<'_> {
             only_during: None,
             read_after_write: None,
             visit: None,
+            environment: Default::default(),
             choices: self.choices(),
         }
     }

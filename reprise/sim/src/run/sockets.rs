@@ -106,5 +106,10 @@ impl Simulation<'_, '_> {
         if let (_, Some(peer)) = self.world.parties(id) {
             self.describe_stream(peer, queued);
         }
+        if self.world.recorder.options.is_some()
+            && let Some(words) = self.world.describe_arrival(id, &queued.bytes)
+        {
+            self.world.recorder.describe(|event| event.detail = words);
+        }
     }
 }

@@ -138,6 +138,9 @@ impl World<'_> {
     pub(super) fn note_stream(&mut self, to: Actor, conn: ConnId, digest: u64, bytes: &[u8]) {
         self.recorder.digest.add(digest ^ conn.0);
         let describe = self.hooks.describe_stream;
-        self.recorder.sent(to, bytes, || (Flow::Bytes.label(), describe(bytes)));
+        let traced_socket = self.recorder.options.as_ref().and(socket_of(conn));
+        let words = traced_socket.and_then(|socket| self.describe_write(socket, bytes));
+        let words = || (Flow::Bytes.label(), words.unwrap_or_else(|| describe(bytes)));
+        self.recorder.sent(to, bytes, words);
     }
 }

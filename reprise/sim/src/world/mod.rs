@@ -9,6 +9,7 @@ mod checks_made;
 mod choices;
 mod clients;
 mod connections;
+mod conversations;
 mod directed;
 mod due;
 mod echoes;
@@ -102,6 +103,7 @@ pub(crate) struct World<'a> {
     pub traffic: BTreeMap<(NodeId, u16), u64>,
     connections: connections::Connections,
     tcp: tcp::Tcp,
+    conversations: conversations::Conversations,
     client_draws: Vec<Draws>,
     pub faults: Vec<faults::FaultState<'a>>,
     pub sites: sites::Sites,
@@ -237,6 +239,7 @@ impl<'a> World<'a> {
             images: BTreeMap::new(),
             traffic: BTreeMap::new(),
             tcp: tcp::Tcp::default(),
+            conversations: conversations::Conversations::default(),
             links: vec![network::Link::default(); nodes * nodes],
             connections: connections::Connections::new(),
             client_draws: vec![Draws::default(); clients::LUCK_SLOTS],

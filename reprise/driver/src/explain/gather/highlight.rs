@@ -1,7 +1,7 @@
 //! A highlight is something in an event that a report might mention, such as a log line or a fault.
 
 use super::{Seen, field, fields};
-use crate::explain::words::{fault_name, payload};
+use crate::explain::words::{fault_name, payload, without_time};
 use reprise_plan::{Effect, EventKind};
 use std::cell::Cell;
 use std::cmp::Ordering;
@@ -52,9 +52,12 @@ impl Highlight {
         let mut previous = None;
         for (place, effect) in event.effects.iter().enumerate() {
             match effect {
+                // The evidence quotes those of a history's lines that matter.
+                Effect::Log(line) if line.starts_with("history: ") => {}
                 Effect::Log(line) => {
                     source.set(seen.notes.get(&place).and_then(|it| it.sources.first().cloned()));
-                    add(HighlightKind::Log, shape(line), line.clone());
+                    let line = without_time(line);
+                    add(HighlightKind::Log, shape(line), line.into());
                 }
                 Effect::Probe(name) => add(HighlightKind::Probe, name.clone(), name.clone()),
                 Effect::Down(why) => {

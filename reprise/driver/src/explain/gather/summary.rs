@@ -1,7 +1,7 @@
 //! The first pass: a summary of the whole run, small enough to hold whatever its length.
 
 use super::{Highlight, HighlightKind, Links, Seen, UsageLog, field};
-use crate::explain::{Case, words};
+use crate::explain::{Case, Names, words};
 use reprise_plan::{
     Action, Actor, Effect, EventKind, Fault, NodeId, Span, TraceEvent, UnsyncedChange,
 };
@@ -105,6 +105,7 @@ pub struct NodeTrack {
 
 /// All that the first pass learns.
 pub struct Summary {
+    pub names: Names,
     pub links: Links,
     /// Every highlight up to the point of failure.
     pub series: Vec<Series>,
@@ -140,6 +141,7 @@ impl Summary {
         evidence.sort_unstable();
         evidence.dedup();
         Summary {
+            names: Names::of(case.catalog),
             links: Links::default(),
             series: Vec::new(),
             totals: BTreeMap::new(),

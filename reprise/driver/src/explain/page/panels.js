@@ -8,7 +8,7 @@ function showVerdict() {
   byId("kind").textContent = report.kind ?? "pass";
   byId("kind").classList.toggle("pass", !report.kind);
   byId("title").textContent = report.title;
-  byId("summary").textContent = report.summary;
+  byId("summary").textContent = [report.summary, report.answer ?? ""].join(" ").trim();
   byId("promise").textContent = report.promise && `Promised: ${report.promise}`;
   byId("evidence").append(...report.evidence.map((line) => html("div", { role: "listitem" }, line)));
   byId("replay").textContent = report.replay;

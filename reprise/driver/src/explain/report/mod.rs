@@ -1,5 +1,6 @@
 //! A run in words: what broke, what was done to the system, and how the one led to the other.
 
+mod answer;
 mod comparison;
 mod faults;
 mod history;
@@ -14,13 +15,14 @@ pub use selection::Selection;
 pub use sources::sources;
 pub use steps::{Step, Tone};
 
-use crate::explain::Case;
 use crate::explain::experiments::Experiments;
 use crate::explain::gather::{Excerpt, Summary};
 use crate::explain::words::{clock, join, shortened};
+use crate::explain::{Case, Names};
+use answer::Answer;
 use comparison::Comparison;
 use faults::FaultReport;
-use reprise_plan::{FailureKind, FailureProbability, Span, Violation};
+use reprise_plan::{Actor, FailureKind, FailureProbability, Span, Violation};
 use serde::Serialize;
 use sources::SourceExcerpt;
 
@@ -40,6 +42,10 @@ pub struct Report {
     pub promise: String,
     pub summary: String,
     pub evidence: Vec<String>,
+    /// How an executable came to give the reply that completed the failure.
+    pub answer: Option<String>,
+    #[serde(skip)]
+    pub names: Names,
     pub faults: Vec<FaultReport>,
     /// Headed lines about the load and the settings.
     pub setting: Vec<(&'static str, String)>,
@@ -74,7 +80,7 @@ impl Report {
         experiments: &Experiments,
     ) -> Report {
         let (failed_event, failed_at) = summary.failure;
-        let (title, promise, observed) = headline(case, failed_at);
+        let (title, promise, observed) = headline(case, summary);
         let evidence = case.failure.iter().flat_map(|failure| &failure.evidence);
         let mut evidence: Vec<String> =
             evidence.flat_map(|text| text.lines()).map(|line| shortened(line, 600)).collect();
@@ -91,9 +97,13 @@ impl Report {
             promise,
             summary: observed,
             evidence,
+            answer: Answer::last(summary).map(|answer| answer.tell(summary)),
+            names: summary.names.clone(),
             faults: faults::faults(case, summary, experiments),
             setting: Vec::from_iter(
-                setting::tell(case, failed_at).into_iter().chain(states::role_changes(summary)),
+                (setting::tell(case, failed_at).into_iter())
+                    .chain(summary.names.legend().map(|legend| ("Machines", legend)))
+                    .chain(states::role_changes(summary)),
             ),
             steps: steps::steps(case, summary, selection, excerpt),
             left_out: selection.left_out,
@@ -114,7 +124,8 @@ impl Report {
 }
 
 /// The title, the promise and the summary.
-fn headline(case: &Case<'_>, end: Span) -> (String, String, String) {
+fn headline(case: &Case<'_>, summary: &Summary) -> (String, String, String) {
+    let (names, (_, end)) = (&summary.names, summary.failure);
     let Some(failure) = case.failure else {
         let summary = format!("Every property held until the run ended at {}.", clock(end));
         return ("No failure".into(), String::new(), summary);
@@ -139,8 +150,12 @@ fn headline(case: &Case<'_>, end: Span) -> (String, String, String) {
         title = format!("{title}: {}", failure.symptom);
     }
     let mut title = shortened(&title, 200);
-    if !failure.nodes.is_empty() {
-        title += &format!(", on {}", join(&failure.nodes, ", "));
+    let blamed = Vec::from_iter(failure.nodes.iter().map(|&node| Actor::Node(node)));
+    let are_clients = !blamed.is_empty() && blamed.iter().all(|&actor| names.is_client(actor));
+    if let Some(answer) = Answer::last(summary).filter(|_| are_clients) {
+        title += &format!(", from {}", names.actor(answer.sent.actor));
+    } else if !blamed.is_empty() {
+        title += &format!(", on {}", join(blamed.iter().map(|&actor| names.actor(actor)), ", "));
     }
     (title, promise.into(), shortened(&failure.summary, 1_000))
 }

@@ -4,6 +4,7 @@
 //! it is to a fault or to the evidence. The events with the highest weights are shown. Routine
 //! events such as heartbeats get little or no weight, so this needs no knowledge of the system.
 
+use super::answer::Answer;
 use crate::explain::Case;
 use crate::explain::experiments::Experiments;
 use crate::explain::gather::{HighlightKind, Occurrence, Series, Summary, Verb};
@@ -43,6 +44,7 @@ pub struct Selected<'a> {
     pub repeats: Vec<u64>,
     pub lines: Vec<Line<'a>>,
     pub role: Role,
+    is_clients: bool,
 }
 
 /// Why an event is shown.
@@ -52,6 +54,10 @@ pub enum Role {
     Marked,
     /// It sent a message that led straight to the evidence.
     Answer,
+    /// An executable got the request for the wrong reply, or sent that reply.
+    WrongAnswer,
+    /// It sent one of the many replies that the wrong one contradicts.
+    EarlierAnswer,
     /// It made an unsynced change that the failure needs to lose, or took a followed text off a
     /// disk.
     Data,
@@ -76,7 +82,16 @@ impl<'a> Selection<'a> {
         let mut chosen: BTreeMap<u64, Selected<'a>> = BTreeMap::new();
         let selected = |event, at, actor, role| {
             let lines = Vec::new();
-            Selected { event, at, actors: vec![actor], repeats: Vec::new(), lines, role }
+            let is_clients = summary.names.is_client(actor);
+            Selected {
+                event,
+                at,
+                actors: vec![actor],
+                repeats: Vec::new(),
+                lines,
+                role,
+                is_clients,
+            }
         };
         for (event, role) in data_events(summary, experiments).chain(fixed_points(summary)) {
             if let Some(link) = summary.links.get(event) {
@@ -133,9 +148,10 @@ impl Selected<'_> {
     pub fn weight(&self) -> f64 {
         let least = match self.role {
             // The failure's summary and evidence already say what the clients saw.
-            Role::Evidence if matches!(self.actors[0], Actor::Client(_)) => 6.0,
-            Role::Evidence | Role::Data => 55.0,
+            Role::Evidence if self.is_clients => 6.0,
+            Role::Evidence | Role::Data | Role::WrongAnswer => 55.0,
             Role::Answer => 40.0,
+            Role::EarlierAnswer => 10.0,
             Role::Marked => 0.0,
         };
         self.lines.iter().map(|line| line.weight).fold(least, |most, weight| {
@@ -175,13 +191,24 @@ fn fixed_points(summary: &Summary) -> BTreeMap<u64, Role> {
         evidence.drain(EVIDENCE_LIMIT / 2..evidence.len() - EVIDENCE_LIMIT / 2);
     }
     let mut points = BTreeMap::new();
+    // With executables, the reply before the last is as a rule the one that the last contradicts.
+    let contradicted = evidence.iter().rev().nth(1).copied();
     for event in evidence {
+        if let Some(answer) = Answer::to(event, summary) {
+            let role = if Some(event) == contradicted { Role::Answer } else { Role::EarlierAnswer };
+            points.insert(answer.sent.number, role);
+            points.insert(event, Role::Evidence);
+            continue;
+        }
         let chain = summary.links.chain(event);
         let hops = chain.windows(2).take(2).take_while(|hop| hop[0].actor != hop[1].actor);
         for hop in hops.take_while(|hop| matches!(hop[1].actor, Actor::Node(_))) {
             points.entry(hop[1].number).or_insert(Role::Answer);
         }
         points.insert(event, Role::Evidence);
+    }
+    if let Some(Answer { sent, asked, .. }) = Answer::last(summary) {
+        points.extend(asked.into_iter().chain([sent]).map(|link| (link.number, Role::WrongAnswer)));
     }
     points
 }
@@ -304,7 +331,7 @@ impl<'a> Weights<'a> {
             let one_of_many = series.count > series.occurrences.len() || series.kind.is_detail();
             weight *= if one_of_many { 0.2 } else { 0.7 };
         }
-        if matches!(series.actor, Actor::Client(_)) && !self.concerned.contains(&series.actor) {
+        if self.summary.names.is_client(series.actor) && !self.concerned.contains(&series.actor) {
             weight *= 0.1;
         }
         if self.concerned.contains(&series.actor) {

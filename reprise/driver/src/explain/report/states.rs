@@ -64,6 +64,7 @@ pub fn role_changes(summary: &Summary) -> Option<(&'static str, String)> {
     changes.sort_by_key(|&(at, ..)| at);
     let latest = changes[changes.len().saturating_sub(ROLE_CHANGE_LIMIT)..].iter();
     let told = latest.map(|(at, node, roles)| {
+        let node = summary.names.actor(Actor::Node(*node));
         format!("{} {node}: {}", clock(*at), if roles.is_empty() { "none" } else { roles })
     });
     (!changes.is_empty()).then(|| ("Roles", join(told, "; ")))

@@ -11,6 +11,8 @@ use serde::Serialize;
 const LINE_LIMIT: usize = 240;
 /// An event that is shown in full lists no more effects than this.
 const EFFECT_LIMIT: usize = 8;
+/// The share of a step's weight that an ordinary change to the disk has.
+const ROUTINE_SHARE: f64 = 0.15;
 
 /// What sort of step it is, which decides its colour.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize)]
@@ -110,7 +112,9 @@ fn step(
             let fresh =
                 links.iter().take_while(|link| !shown_causes.contains(&link.number)).count();
             if fresh > 2 {
-                lines.push(StepLine::detail(path(&links[..links.len().min(fresh + 1)]), 0.02));
+                let text = path(&links[..links.len().min(fresh + 1)], summary, excerpt);
+                let share = if selected.role == Role::WrongAnswer { 0.5 } else { 0.02 };
+                lines.push(StepLine::detail(text, share));
             }
             shown_causes.extend(&chain);
         }
@@ -177,9 +181,13 @@ fn marked_lines(case: &Case<'_>, selected: &Selected<'_>) -> Vec<StepLine> {
 fn trigger(summary: &Summary, seen: &Seen) -> String {
     let event = &seen.event;
     let text = words::trigger(event);
-    match (summary.late_since(event), text.split_once(':')) {
-        (Some(sent), Some((from, rest))) => format!("{from}, sent at {}:{rest}", clock(sent)),
-        _ => text,
+    let Some((from, rest)) = text.split_once(':').filter(|_| event.from.is_some()) else {
+        return text;
+    };
+    let from = summary.names.put_into(from);
+    match summary.late_since(event) {
+        Some(sent) => format!("{from}, sent at {}:{rest}", clock(sent)),
+        None => format!("{from}:{rest}"),
     }
 }
 
@@ -231,6 +239,7 @@ fn effects(summary: &Summary, seen: &Seen, role: Role) -> Vec<StepLine> {
                 } else {
                     0.05
                 };
+                let to = summary.names.actor(*to);
                 (format!("↳ to {to}: {}", words::payload(label, detail)), share)
             }
             Effect::Disk(call) => {
@@ -239,7 +248,7 @@ fn effects(summary: &Summary, seen: &Seen, role: Role) -> Vec<StepLine> {
                     _ if undone.contains(&&*call) || call.contains(": ") => 0.9,
                     "rename" | "remove" | "resize" | "create" if role == Role::Data => 0.8,
                     "read" | "open" | "measure" | "list" | "drop" => 0.01,
-                    _ => 0.15,
+                    _ => ROUTINE_SHARE,
                 };
                 (format!("↳ disk: {call}"), share)
             }
@@ -256,6 +265,7 @@ fn effects(summary: &Summary, seen: &Seen, role: Role) -> Vec<StepLine> {
             _ => lines.push(line),
         }
     }
+    let mut lines = merge_routine_writes(lines);
     let left_out = lines.len().saturating_sub(EFFECT_LIMIT);
     for _ in 0..left_out {
         let lightest = (0..lines.len()).min_by(|&a, &b| lines[a].share.total_cmp(&lines[b].share));
@@ -266,13 +276,42 @@ fn effects(summary: &Summary, seen: &Seen, role: Role) -> Vec<StepLine> {
     lines
 }
 
+/// A storage engine may write dozens of pages for one commit, all from one place.
+fn merge_routine_writes(lines: Vec<StepLine>) -> Vec<StepLine> {
+    let file_of = |line: &StepLine| {
+        let write =
+            line.text.strip_prefix("↳ disk: write ").filter(|_| line.share <= ROUTINE_SHARE)?;
+        Some(write.split_once(" bytes to ")?.1.rsplit_once(" at ")?.0.to_owned())
+    };
+    let mut merged = Vec::new();
+    let mut lines = lines.into_iter().peekable();
+    while let Some(mut line) = lines.next() {
+        let file = file_of(&line);
+        let is_alike =
+            |next: &StepLine| file.is_some() && file_of(next) == file && next.places == line.places;
+        let more = std::iter::from_fn(|| lines.next_if(is_alike)).count();
+        if more > 0 {
+            line.text += &format!(", and {} there", count(more, "more write"));
+        }
+        merged.push(line);
+    }
+    merged
+}
+
 fn is_same_message(earlier: &str, to: &str, what: &str) -> bool {
     [earlier, to].iter().all(|it| it.starts_with("↳ to n"))
         && earlier.split_once(": ").is_some_and(|(_, earlier)| earlier == what)
 }
 
 /// A chain of causes on one line, earliest first, showing any long wait.
-fn path(chain: &[&Link]) -> String {
+fn path(mut chain: &[&Link], summary: &Summary, excerpt: &Excerpt) -> String {
+    let names = &summary.names;
+    // What a client program did before it made its request is of no interest.
+    if let Some(request) = chain[1..].iter().position(|link| names.is_client(link.actor))
+        && names.are_of_executables()
+    {
+        chain = &chain[..request + 2];
+    }
     let mut text = String::from("causes:");
     let mut previous: Option<&Link> = None;
     for &link in chain.iter().rev() {
@@ -283,12 +322,16 @@ fn path(chain: &[&Link]) -> String {
             text += " →";
         }
         if previous.is_none_or(|previous| previous.actor != link.actor) {
-            text += &format!(" {}", link.actor);
+            text += &format!(" {}", names.actor(link.actor));
         }
         if link.kind == EventKind::Timer && &*link.label != "timer" {
             text += " timer";
         }
-        text += &format!(" {}", shortened(&link.label, 40));
+        let detail = excerpt.events.get(&link.number).map(|seen| &*seen.event.detail);
+        // A call of HTTP or gRPC is named before its body.
+        let call = detail.and_then(|detail| detail.split(": ").next());
+        let call = call.filter(|call| names.are_of_executables() && call.contains('/'));
+        text += &format!(" {}", shortened(call.unwrap_or(&link.label), 40));
         previous = Some(link);
     }
     text

@@ -5,7 +5,8 @@
 //! source includes every function, constant and macro that it names, and all that those name in turn.
 //! It also includes the `limits` that it reads. Other fields are not followed, since they hold the state that
 //! a fix is meant to change. Nor are the functions of another crate, since that is how a check reads the system
-//! that it tests. See journal/changed-checks.md.
+//! that it tests. A limit may still come that way, or be computed or passed on, so `same_conduct` looks that
+//! far when runs show no other change. See journal/changed-checks.md.
 
 mod limits;
 
@@ -13,8 +14,8 @@ use super::definitions::{Definition, definitions};
 use super::deleted_check::{Sources, place_of_panic};
 use super::guards::{Kind, Token, guards};
 use limits::{Limit, limits};
-use reprise_plan::{Failure, FailureKind};
-use std::collections::BTreeSet;
+use reprise_plan::{Failure, FailureKind, Violation};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A receiver's type is not known, and a method with one of these names is far likelier the standard
 /// library's than the system's.
@@ -26,14 +27,53 @@ pub fn changed_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<
     if old == new {
         return None;
     }
-    let before = definitions(old);
-    let after = definitions(new);
-    let mut due = assertions(failure, &before);
-    if due.is_empty() && failure.kind == FailureKind::Violation {
-        due = reporting_functions(failure, &before);
+    first_difference(failure, &definitions(old), &definitions(new), Reach::Check)
+}
+
+/// What differs in anything that the check may take a limit from. A fix may well be there too.
+pub(super) fn changed_input(failure: &Failure, old: &Sources, new: &Sources) -> Option<String> {
+    if old == new {
+        return None;
     }
-    let (mut unread_limits, new_limits) = (limits(&before), limits(&after));
-    let mut seen = BTreeSet::new();
+    first_difference(failure, &definitions(old), &definitions(new), Reach::Inputs)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Check,
+    /// Also the functions of other crates, fields that are computed once, and the arguments of callers.
+    Inputs,
+}
+
+/// Those of these properties and assertions whose checks differ, each with what differs.
+pub fn changed_checks<'a>(
+    names: impl IntoIterator<Item = &'a String>,
+    old: &Sources,
+    new: &Sources,
+) -> BTreeMap<String, String> {
+    if old == new {
+        return BTreeMap::new();
+    }
+    let (before, after) = (definitions(old), definitions(new));
+    let changed = |name: &String| {
+        let failure = Failure::from(Violation::new(name, name, ""));
+        Some((name.clone(), first_difference(&failure, &before, &after, Reach::Check)?))
+    };
+    names.into_iter().filter_map(changed).collect()
+}
+
+fn first_difference(
+    failure: &Failure,
+    before: &[Definition],
+    after: &[Definition],
+    reach: Reach,
+) -> Option<String> {
+    let mut due = assertions(failure, before);
+    if due.is_empty() && failure.kind == FailureKind::Violation {
+        due = reporting_functions(failure, before);
+    }
+    let (mut unread_limits, new_limits) = (limits(before, reach), limits(after, reach));
+    let (mut seen, mut called) = (BTreeSet::new(), BTreeSet::new());
     while let Some(part) = due.pop() {
         let Definition { owner, name, file, .. } = part.within;
         let is_kept = |other: &Definition| {
@@ -51,9 +91,18 @@ pub fn changed_check(failure: &Failure, old: &Sources, new: &Sources) -> Option<
             due.push(Part { within, words: value, extent: Extent::Expression });
         }
         for (index, definition) in before.iter().enumerate() {
-            if part.names(definition) && seen.insert(index) {
+            let is_foreign =
+                definition.is_function() && definition.crate_folder() != part.within.crate_folder();
+            if (reach == Reach::Inputs || !is_foreign)
+                && part.names(definition)
+                && seen.insert(index)
+            {
                 due.push(Part::whole(definition));
             }
+        }
+        if reach == Reach::Inputs && part.reads_a_parameter() && called.insert((file, owner, name))
+        {
+            due.extend(before.iter().flat_map(|caller| calls_of(name, caller)));
         }
     }
     None
@@ -71,7 +120,7 @@ enum Extent {
     /// An assertion's own condition or a limit's value, which other rules compare. A condition may be renamed
     /// or made stricter.
     Expression,
-    /// A `let` that serves only an assertion.
+    /// A call, or a `let` that serves only an assertion or a call.
     Statement,
     Whole,
 }
@@ -93,10 +142,14 @@ impl<'a> Part<'a> {
         self.words.windows(2).any(|pair| pair == [".", field])
     }
 
+    fn reads_a_parameter(&self) -> bool {
+        let header = self.within.tokens.iter().take_while(|token| token.text != "{");
+        let header = Vec::from_iter(header.map(|token| &*token.text));
+        let is_read = |pair: &[&str]| pair[1] == ":" && self.words.contains(&pair[0]);
+        self.within.is_function() && header.windows(2).any(is_read)
+    }
+
     fn names(&self, other: &Definition) -> bool {
-        if other.is_function() && other.crate_folder() != self.within.crate_folder() {
-            return false;
-        }
         let places = (0..self.words.len()).filter(|&place| self.words[place] == other.name);
         let owner = other.owner.as_deref();
         let is_own = owner.is_some() && other.owner == self.within.owner;
@@ -121,6 +174,24 @@ impl<'a> Part<'a> {
         };
         places.into_iter().any(names_it)
     }
+}
+
+/// Each call of a function of this name, with its arguments and the variables that serve only those.
+fn calls_of<'a>(name: &str, within: &'a Definition) -> Vec<Part<'a>> {
+    let mut parts = Vec::new();
+    // The first two tokens are the caller's own keyword and name.
+    for place in 2..within.tokens.len() {
+        if let [called, brackets, rest @ ..] = &within.tokens[place..]
+            && (&*called.text, &*brackets.text) == (name, "(")
+        {
+            let arguments = rest.iter().take_while(|token| token.depth > called.depth).count();
+            let mut call =
+                with_its_variables(within, code(&within.tokens[place..][..2 + arguments]));
+            call[0].extent = Extent::Statement;
+            parts.append(&mut call);
+        }
+    }
+    parts
 }
 
 /// The words of some code, without what a formatter may change or only a person reads.
@@ -191,7 +262,7 @@ fn reporting_functions<'a>(failure: &Failure, all: &'a [Definition]) -> Vec<Part
 
 #[cfg(test)]
 mod tests {
-    use super::changed_check;
+    use super::{Sources, changed_check, changed_input};
     use reprise_plan::{Failure, FailureKind, Violation};
 
     const NODE: &str = r#"
@@ -221,7 +292,12 @@ mod tests {
             }
             fn tick(&mut self) { self.turn += 1 }
         }
-        const SPARE: u64 = 33;"#;
+        const SPARE: u64 = 33;
+        impl Node {
+            fn judge(&self, limit: u64) { always!(host, self.turn < limit + self.a, "small"); }
+            fn pass_on(&self, more: u64) { let most = 55; self.judge(most + more) }
+            fn start(&self) { self.wake(1); self.pass_on(66) }
+        }"#;
     const SYSTEM: &str = r#"
         const PROPERTY: (&str, &str) = ("reads", "Reads are fresh.");
         fn deadline() -> u64 { 30 }
@@ -241,12 +317,35 @@ mod tests {
     const STORE: &str =
         "pub const PAGES: u64 = 12; pub fn pages_in(size: u64) -> u64 { size / 512 }";
 
-    fn changed(failure: &Failure, from: &str, to: &str) -> Option<String> {
+    fn edit(from: &str, to: &str) -> [Sources; 2] {
         let files = [("node.rs", NODE), ("system.rs", SYSTEM), ("store/src/lib.rs", STORE)];
         let old = files.map(|(name, text)| (name.into(), text.to_string())).into();
         let new = files.map(|(name, text)| (name.into(), text.replace(from, to))).into();
         assert_ne!(old, new, "{from}");
+        [old, new]
+    }
+
+    fn changed(failure: &Failure, from: &str, to: &str) -> Option<String> {
+        let [old, new] = edit(from, to);
         changed_check(failure, &old, &new)
+    }
+
+    #[test]
+    fn a_limit_that_is_passed_computed_or_foreign_is_an_input_and_state_is_not() {
+        let reordered = Failure::from(Violation::new("reads", "reordered 9", ""));
+        let small = Failure::from(Violation::new("small", "assertion failed", ""));
+        for (failure, from, to, expected) in [
+            (&reordered, "/ 512", "/ 4096", Some("`pages_in` in store/src/lib.rs")),
+            (&small, "size + 21", "size + 210", Some("`a` in node.rs")),
+            (&small, "most = 55", "most = 550", Some("`pass_on` in node.rs")),
+            (&small, "pass_on(66)", "pass_on(660)", Some("`start` in node.rs")),
+            (&small, "self.turn += 1", "self.turn += 2", None),
+            (&small, "self.wake(1)", "self.wake(2)", None),
+        ] {
+            let [old, new] = edit(from, to);
+            assert_eq!(changed_check(failure, &old, &new), None);
+            assert_eq!(changed_input(failure, &old, &new).as_deref(), expected, "{from}");
+        }
     }
 
     #[test]

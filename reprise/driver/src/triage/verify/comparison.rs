@@ -243,6 +243,8 @@ impl<'a> Comparison<'a> {
         {
             counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
         }
+        let catches = self.trials.iter().filter(|trial| trial.is_catch());
+        let catches = catches.filter(|trial| !names_code(&trial.plan));
         let is_identified = self.original.is_some();
         let unchecked_property = self.unchecked_property();
         let is_proven =
@@ -256,6 +258,8 @@ impl<'a> Comparison<'a> {
             is_identified,
             unchecked_property,
             changed_check: None,
+            has_same_conduct: false,
+            catches: catches.take(CATCHES_NEEDED).map(|trial| trial.plan.clone()).collect(),
             was_stopped: false,
             before,
             after: self.tally(|trial| &trial.after, is_counted),

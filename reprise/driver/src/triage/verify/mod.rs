@@ -20,6 +20,7 @@ mod extended;
 mod guards;
 mod population;
 mod queue;
+pub(super) mod same_conduct;
 mod unchecked;
 mod unreported;
 
@@ -56,6 +57,10 @@ pub struct Verification {
     pub unchecked_property: Option<String>,
     /// What differs in the source of that check, if only this keeps the verdict from being fixed.
     pub changed_check: Option<String>,
+    /// Whether the new build does just what the old did in the `catches`, if only this keeps it from being fixed.
+    pub has_same_conduct: bool,
+    /// The first few plans that showed the bug on the old build.
+    pub catches: Vec<Plan>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
     /// The runs of the build that had the failure, if there was one to ask.
@@ -81,6 +86,13 @@ pub struct Verification {
     pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
     pub cpu: Duration,
+}
+
+impl Verification {
+    /// Whether the new build may pass only because its check is gone, or is looser.
+    pub fn doubts_the_check(&self) -> bool {
+        self.unchecked_property.is_some() || self.changed_check.is_some() || self.has_same_conduct
+    }
 }
 
 /// The conclusion of a verification.

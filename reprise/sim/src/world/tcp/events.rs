@@ -27,6 +27,12 @@ impl World<'_> {
         conn_of(id)
     }
 
+    /// The end of this socket's connection that opened it.
+    pub fn caller_of(&self, id: SocketId) -> Option<SocketId> {
+        let socket = &self.tcp.sockets[id.0 as usize];
+        if socket.is_accepted { socket.peer } else { Some(id) }
+    }
+
     pub fn is_polled(&self, id: SocketId) -> bool {
         self.tcp.sockets[id.0 as usize].style == Style::Polled
     }

@@ -1,27 +1,29 @@
 //! Finds the fields that hold a limit, such as `max_age` in `Config { max_age: Span::secs(5) }`.
 //!
 //! Such a field is given a constant where its struct is made, and nothing assigns to it later. Any other
-//! field holds state. Types are not known, so all fields with one name count as one.
+//! field holds state, or is computed once and may be either. Types are not known, so all fields with one name count as one.
 
+use super::Reach;
 use crate::triage::verify::definitions::Definition;
 use crate::triage::verify::guards::Token;
 use std::collections::BTreeSet;
 
-/// One place that gives a field a constant.
+/// One place that gives a field its value.
 pub(super) struct Limit<'a> {
     pub field: &'a str,
     pub value: Vec<&'a str>,
     pub within: &'a Definition,
 }
 
-pub(super) fn limits(all: &[Definition]) -> Vec<Limit<'_>> {
+pub(super) fn limits(all: &[Definition], reach: Reach) -> Vec<Limit<'_>> {
     let assigned = BTreeSet::from_iter(all.iter().flat_map(assigned_fields));
-    let mut limits = Vec::from_iter(all.iter().flat_map(constant_fields));
+    let mut limits = Vec::from_iter(all.iter().flat_map(given_fields));
+    limits.retain(|limit| reach == Reach::Inputs || is_constant(&limit.value));
     limits.retain(|limit| !assigned.contains(limit.field));
     limits
 }
 
-fn constant_fields(within: &Definition) -> impl Iterator<Item = Limit<'_>> {
+fn given_fields(within: &Definition) -> impl Iterator<Item = Limit<'_>> {
     (0..within.tokens.len()).filter_map(move |place| {
         let [before, field, colon, rest @ ..] = &within.tokens[place..] else { return None };
         if !matches!(&*before.text, "{" | ",") || colon.text != ":" {
@@ -31,7 +33,7 @@ fn constant_fields(within: &Definition) -> impl Iterator<Item = Limit<'_>> {
             token.depth > field.depth || (token.depth == field.depth && token.text != ",")
         };
         let value = Vec::from_iter(rest.iter().take_while(is_in_value).map(|token| &*token.text));
-        is_constant(&value).then_some(Limit { field: &field.text, value, within })
+        Some(Limit { field: &field.text, value, within })
     })
 }
 
