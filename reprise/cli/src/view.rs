@@ -95,6 +95,7 @@ impl View {
         let names = Names::of(&runner.catalog()?);
         let find = |text: &String| {
             names.find(text).with_context(|| {
+                let text = text.parse().map_or(text.clone(), |number| NodeId(number).to_string());
                 format!("--node: there is no {text}; the nodes are {}", names.all().join(", "))
             })
         };

@@ -119,7 +119,8 @@ fn faults(out: &mut Sheet, report: &Report) {
                 _ if rank < 6 && (is_any_needed || change.fate != Fate::Kept) => (PLAIN, MEDIUM),
                 _ => (DIM, FULL_ONLY),
             };
-            out.row(&blank, style, &change.text, weight);
+            let (node, rest) = change.text.split_once(' ').unwrap_or_default();
+            out.row(&blank, style, &format!("{} {rest}", report.names.put_into(node)), weight);
         }
         if let Some(rest) = fault.changes.len().checked_sub(CHANGE_LIMIT).filter(|&it| it > 0) {
             out.row(&blank, DIM, &format!("and {rest} more, which the page lists"), FULL_ONLY);

@@ -13,7 +13,7 @@ use crate::checks::liveness::Liveness;
 use crate::checks::recovery::{Proofs, Witness};
 use crate::checks::stray_lines::StrayLines;
 use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
-use crate::clients::{self, READ_BACK, ReadyMade};
+use crate::clients::{READ_BACK, ReadyMade};
 use crate::composer::{self, Composer, Phase};
 use crate::finally;
 use crate::loaded::loaded;

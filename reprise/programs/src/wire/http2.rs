@@ -2,13 +2,12 @@
 
 use super::{describe_body, protobuf};
 use std::collections::BTreeMap;
+use tracing_core::{Dispatch, dispatcher};
 
 pub const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 
 const FRAME_HEAD_BYTES: usize = 9;
 const PRIORITY_BYTES: usize = 5;
-/// A peer may allow a larger table of headers than the usual 4 KiB.
-const HEADER_TABLE_BYTES_MAX: u32 = 1 << 20;
 /// A longer message of gRPC is counted, and not kept.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
 
@@ -42,13 +41,12 @@ struct Direction {
     unread: Vec<u8>,
     /// Headers whose last frame has not come.
     header_block: Vec<u8>,
-    decoder: httlib_hpack::Decoder<'static>,
+    decoder: loona_hpack::Decoder<'static>,
 }
 
 impl Default for Direction {
     fn default() -> Direction {
-        let mut decoder = httlib_hpack::Decoder::default();
-        decoder.set_max_dynamic_size(HEADER_TABLE_BYTES_MAX);
+        let decoder = loona_hpack::Decoder::new();
         Direction { unread: Vec::new(), header_block: Vec::new(), decoder }
     }
 }
@@ -154,10 +152,11 @@ impl Streams {
         if frame.flags & END_OF_HEADERS == 0 {
             return Some(Vec::new());
         }
-        let mut headers = Vec::new();
-        decoder.decode(&mut std::mem::take(header_block), &mut headers).ok()?;
+        // The decoder logs, and its lines would be taken for the program's.
+        let decode = || decoder.decode(&std::mem::take(header_block));
+        let headers = dispatcher::with_default(&Dispatch::none(), decode).ok()?;
         let value = |wanted: &str| {
-            let (_, value, _) = headers.iter().find(|(name, ..)| name == wanted.as_bytes())?;
+            let (_, value) = headers.iter().find(|(name, _)| name == wanted.as_bytes())?;
             Some(String::from_utf8_lossy(value).into_owned())
         };
         let call = self.calls.entry(frame.stream).or_default();

@@ -63,28 +63,20 @@ fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
 
 #[test]
 fn a_grpc_call_is_named_though_its_headers_come_from_the_table() {
-    let [mut of_caller, mut of_server] = [(); 2].map(|()| httlib_hpack::Encoder::default());
-    let headers = |encoder: &mut httlib_hpack::Encoder<'_>, all: &[(&str, &str)]| {
-        let mut block = Vec::new();
-        let flags = httlib_hpack::Encoder::WITH_INDEXING
-            | httlib_hpack::Encoder::BEST_FORMAT
-            | httlib_hpack::Encoder::HUFFMAN_VALUE;
-        for &(name, value) in all {
-            encoder.encode((name.into(), value.into(), flags), &mut block).unwrap();
-        }
-        block
+    let mut encoder = loona_hpack::Encoder::new();
+    let mut headers = |all: &[(&str, &str)]| {
+        encoder.encode(all.iter().map(|(name, value)| (name.as_bytes(), value.as_bytes())))
     };
-    let put =
-        [(":method", "POST"), (":path", "/kv.Store/Put"), ("content-type", "application/grpc")];
     let message = b"\0\0\0\0\x09\x0a\x03key\x12\x02\x18\x11";
-    let [first, second] = [1, 3].map(|stream| frame(1, 4, stream, &headers(&mut of_caller, &put)));
-    assert!(second.len() < first.len() / 2);
+    // The first block adds the path and the type to the table, and the second names them by their places.
+    let block = [b"\x83\x44\x0d/kv.Store/Put".as_slice(), b"\x5f\x10application/grpc"].concat();
+    let (first, second) = (frame(1, 4, 1, &block), frame(1, 4, 3, b"\x83\xbf\xbe"));
     let refusal = [(":status", "200"), ("grpc-status", "14"), ("grpc-message", "no leader")];
-    let refusal = frame(1, 5, 3, &headers(&mut of_server, &refusal));
+    let refusal = frame(1, 5, 3, &headers(&refusal));
     let answer = [
-        frame(1, 4, 1, &headers(&mut of_server, &[(":status", "200")])),
+        frame(1, 4, 1, &headers(&[(":status", "200")])),
         frame(0, 8, 1, b"\x02\0\0\0\0\x02\x08\x05\0\0"),
-        frame(1, 5, 1, &headers(&mut of_server, &[("grpc-status", "0")])),
+        frame(1, 5, 1, &headers(&[("grpc-status", "0")])),
     ];
     let (start, end) = (frame(0, 0, 3, &message[..7]), frame(0, 1, 3, &message[7..]));
     expect(&[

@@ -14,6 +14,7 @@ pub struct Link {
     pub actor: Actor,
     pub kind: EventKind,
     pub label: Rc<str>,
+    pub from: Option<Actor>,
     pub cause: Option<u64>,
     /// The hash of the run up to here, by which two runs are compared.
     pub hash: TraceHash,
@@ -33,8 +34,8 @@ impl Links {
             self.labels.insert(label.clone());
             label
         });
-        let TraceEvent { number, at, actor, kind, cause, hash, .. } = *event;
-        self.all.push(Link { number, at, actor, kind, label, cause, hash });
+        let TraceEvent { number, at, actor, kind, from, cause, hash, .. } = *event;
+        self.all.push(Link { number, at, actor, kind, label, from, cause, hash });
     }
 
     pub fn all(&self) -> &[Link] {

@@ -27,9 +27,10 @@ impl<'a> Answer<'a> {
         {
             return None;
         }
-        let request = chain[1..].windows(2).find(|hop| names.is_client(hop[1].actor));
-        let is_its = |hop: &&[&Link]| (hop[0].actor, hop[1].actor) == (sent.actor, received.actor);
-        Some(Answer { server, sent, asked: request.filter(is_its).map(|hop| hop[0]) })
+        let request =
+            chain[1..].iter().find(|link| link.from.is_some_and(|from| names.is_client(from)));
+        let is_its = |link: &&Link| (link.actor, link.from) == (sent.actor, Some(received.actor));
+        Some(Answer { server, sent, asked: request.copied().filter(is_its) })
     }
 
     /// The reply in the last piece of evidence.
@@ -78,10 +79,8 @@ impl<'a> Answer<'a> {
         let during = (asked.number..=self.sent.number).filter_map(|number| links.get(number));
         let during = Vec::from_iter(during.filter(|link| link.actor == self.sent.actor));
         let syncs = during.iter().filter(|link| link.kind == EventKind::Synced).count();
-        let senders = during.iter().filter_map(|link| Some(links.get(link.cause?)?.actor));
-        let is_peer = |sender: &Actor| {
-            ![Actor::World, self.sent.actor].contains(sender) && !names.is_client(*sender)
-        };
+        let senders = during.iter().filter_map(|link| link.from);
+        let is_peer = |sender: &Actor| *sender != self.sent.actor && !names.is_client(*sender);
         let peers = BTreeSet::from_iter(senders.filter(is_peer));
         let syncs = if syncs == 0 { "no sync".into() } else { count(syncs, "sync") };
         match (summary.nodes.len(), peers.is_empty()) {
