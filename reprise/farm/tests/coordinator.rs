@@ -128,6 +128,8 @@ fn each_request_needs_the_right_token(database: TestDatabase) {
         ("GET /v1/campaigns".into(), vec![&worker]),
         ("POST /v1/campaigns".into(), vec![&worker]),
         (format!("POST /v1/campaigns/{id}/cancel"), vec![&worker, &other]),
+        ("GET /v1/commits/abc/builds".into(), vec![&worker]),
+        ("POST /v1/commits/abc/builds".into(), vec![&worker]),
         ("POST /v1/exchange".into(), vec![&user, &admin]),
         ("GET /v1/overview".into(), vec![&worker]),
         ("GET /v1/tokens".into(), vec![&user, &worker]),

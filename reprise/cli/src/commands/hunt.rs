@@ -3,7 +3,7 @@
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
-use crate::gate::{self, Base};
+use crate::gate::{self, Base, UneditedTree};
 use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
@@ -172,7 +172,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         (None, None) => {}
     }
     cx.list_failures_of_killed_hunts()?;
-    let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build));
+    let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build, farm.as_ref()));
     let base = base.transpose().context("--base")?;
     let read_source = || farm.as_ref().map_or(Ok(None), |_| args.source.read(&args.build));
     let mut source = read_source()?;
@@ -245,19 +245,20 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
     let Some(named) = base else { return conclude(compare(hunt(&goal)?)?, None) };
-    let base = match named.build(cx, &args.build, &build).context("--base") {
-        Ok(base) => base,
-        // The change may be the one that adds the simulation, or that mends the build.
-        Err(error) => {
-            note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
-            let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
-            answer.json["base_error"] = format!("{error:#}").into();
-            if answer.exit != Exit::Clean {
-                answer.text += &format!("Nothing was compared, because of {error:#}\n");
+    let base =
+        match named.build(cx, &args.build, (&build, &catalog), farm.as_ref()).context("--base") {
+            Ok(base) => base,
+            // The change may be the one that adds the simulation, or that mends the build.
+            Err(error) => {
+                note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
+                let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
+                answer.json["base_error"] = format!("{error:#}").into();
+                if answer.exit != Exit::Clean {
+                    answer.text += &format!("Nothing was compared, because of {error:#}\n");
+                }
+                return Ok(answer);
             }
-            return Ok(answer);
-        }
-    };
+        };
     let mut gated = goal.clone();
     let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
     let id = hunt(&gated)?;
@@ -428,7 +429,11 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
     let profile = args.profile.read()?;
     let optimised = args.build.optimised || is_long(args);
+    let tree = UneditedTree::find(&args.build);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
+    if let Some(Err(error)) = tree.map(|tree| tree.store(cx, &args.build, &build)) {
+        note(format_args!("note: this build cannot be a later change's base, because {error:#}"));
+    }
 
     let mut goal = Goal {
         named_seeds,

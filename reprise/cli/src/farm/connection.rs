@@ -160,6 +160,12 @@ impl Farm {
         Ok(self.ask(|client| client.upload_from(&executable))?.0)
     }
 
+    /// Whether it has a build of the commit with this hash.
+    pub fn has_commit(&self, name: &str) -> Result<bool> {
+        let is_hash = name.bytes().all(|digit| digit.is_ascii_hexdigit()) && !name.is_empty();
+        Ok(is_hash && !self.ask(|client| client.builds_of_commit(name))?.is_empty())
+    }
+
     /// Gives the farm the builds that failed the seeds in a submission's rechecks, since only those know
     /// the seeds' plans. A full quota does not stop the hunt.
     pub fn upload_earlier_builds(&self, cx: &Context, submission: &Submission) {

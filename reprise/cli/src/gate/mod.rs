@@ -10,8 +10,10 @@ mod checkout;
 mod judge;
 mod known;
 mod outside;
+mod stored;
 
 pub use base::Base;
+pub use stored::UneditedTree;
 
 use crate::commands::seconds;
 use crate::jobs::{Jobs, interrupted};

@@ -1,7 +1,7 @@
 //! `hunt --base` builds a git revision, and leaves the repository as it is.
 
 use crate::workdir::{Running, Workdir, text};
-use crate::{RUNTIME, workdir_with};
+use crate::{RUNTIME, start_farm, workdir_with};
 use serde_json::{Value, json};
 use std::path::PathBuf;
 use std::process::Command;
@@ -54,11 +54,21 @@ impl Repository {
 
     #[track_caller]
     fn hunt(&self, status: i32, base: &str) -> Value {
-        let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json --base {base}");
+        self.hunt_with(status, &format!("--base {base}"))
+    }
+
+    #[track_caller]
+    fn hunt_with(&self, status: i32, options: &str) -> Value {
+        let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json {options}");
         let mut hunt = self.workdir.command(&hunt);
         hunt.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", std::env::var_os("PATH").unwrap());
         hunt.env("XDG_CACHE_HOME", self.cache.path()).envs(self.variables.clone());
         Running::start(&mut hunt).finish().json(status)
+    }
+
+    /// Makes the next hunt compile its base.
+    fn forget_bases(&self) {
+        std::fs::remove_dir_all(self.workdir.path(".reprise/builds/.commits")).unwrap();
     }
 
     /// Why there is no base, in a hunt that therefore fails for the bug that it lists.
@@ -121,6 +131,7 @@ fn the_base_is_not_built_with_settings_that_the_change_has_added() {
 
     // Some CI systems keep caches, or even the home directory, only within the checkout.
     for home in [repository.cache.path().into(), repository.workdir.path("")] {
+        repository.forget_bases();
         repository.variables =
             vec![("XDG_CACHE_HOME", repository.workdir.path(".cache")), ("HOME", home)];
         assert_eq!(repository.origin(1, "HEAD"), "introduced");
@@ -314,6 +325,7 @@ fn a_submodule_is_found_from_a_hook_and_after_a_move() {
     repository.variables = hook.map(|(name, path)| (name, repository.workdir.path(path))).into();
     assert_eq!(repository.origin(0, "HEAD"), "inherited");
     repository.git("mv lib library");
+    repository.forget_bases();
     assert_eq!(repository.origin(0, "HEAD"), "inherited");
 }
 
@@ -340,14 +352,86 @@ fn an_outside_edit_that_only_the_running_system_reads_is_no_pass() {
     assert!(repository.refusal("HEAD").contains("settings is outside"));
 }
 
+/// A repository that compiles in an installed header, and the folder of that.
+fn with_installed_settings() -> (Repository, Workdir) {
+    let (mut repository, packages) = (Repository::new(), Workdir::new());
+    let build = format!("{BUILD} -include {}", packages.path("settings.h").display());
+    packages.write("settings.h", "");
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    repository.variables.push(("GOPATH", packages.path("")));
+    (repository, packages)
+}
+
+#[test]
+fn a_bug_that_was_installed_after_the_base_was_first_built_is_introduced() {
+    for first_hunt in ["", "--base HEAD"] {
+        let (repository, packages) = with_installed_settings();
+        repository.hunt_with(0, first_hunt);
+        packages.write("settings.h", NO_SYNCS);
+        assert_eq!(repository.origin(1, "HEAD"), "introduced");
+    }
+}
+
 /// On a fresh machine all that is installed is newer than the base, so its date says nothing.
 #[test]
 #[should_panic(expected = "inherited")]
-fn known_issue_a_bug_that_was_installed_with_the_change_is_no_pass() {
-    let (mut repository, packages) = (Repository::new(), Workdir::new());
-    let build = format!("{BUILD} -include {}", packages.path("settings.h").display());
-    repository.commit(&repository.sound.replace(BUILD, &build));
+fn known_issue_a_bug_that_was_installed_before_the_base_was_ever_built_is_no_pass() {
+    let (repository, packages) = with_installed_settings();
     packages.write("settings.h", NO_SYNCS);
-    repository.variables.push(("GOPATH", packages.path("")));
     repository.hunt(1, "HEAD");
+}
+
+#[test]
+fn a_base_is_compiled_once() {
+    let (mut repository, log) = (Repository::new(), Workdir::new());
+    let build = format!("{BUILD}; echo >> {}", log.path("compilations").display());
+    let sound = repository.sound.replace(BUILD, &build);
+    repository.commit(&sound);
+    repository.commit(&format!("{sound}\n"));
+    // Otherwise the log would count as an edited input.
+    repository.variables.push(("GOPATH", log.path("")));
+    for compilations in [2, 3] {
+        repository.hunt(0, "HEAD^");
+        assert_eq!(log.read("compilations").len(), compilations);
+    }
+}
+
+#[test]
+fn a_hunt_of_an_outside_edit_or_an_untracked_file_does_not_make_that_the_bases() {
+    let (repository, library) = (Repository::new(), Workdir::new());
+    let build = format!("{BUILD} -include {}", library.path("settings.h").display());
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    library.write("settings.h", NO_SYNCS);
+    repository.hunt_with(1, "");
+    repository.workdir.write("store.c", &(repository.workdir.read("store.c") + "int edit;\n"));
+    assert!(repository.refusal("HEAD").contains("settings.h is outside"));
+
+    let repository = Repository::new();
+    let build = format!("cat *.h > all.inc; {BUILD} -include all.inc");
+    repository.commit(&repository.sound.replace(BUILD, &build));
+    repository.workdir.write("settings.h", NO_SYNCS);
+    repository.hunt_with(1, "");
+    repository.workdir.write("store.c", &(repository.workdir.read("store.c") + "int edit;\n"));
+    assert_eq!(repository.origin(1, "HEAD"), "introduced");
+}
+
+#[test]
+fn a_farm_has_the_build_of_each_base_for_machines_that_are_new() {
+    let farm = Workdir::new();
+    let (_up, ready) = start_farm(&farm);
+    // A branch's hunt gives the farm one, and so does the first gate that compiles it.
+    for (number, first_hunt) in ["", "--base HEAD^"].into_iter().enumerate() {
+        let (mut repository, packages) = with_installed_settings();
+        repository.variables.push(("REPRISE_TOKEN", text(&ready["token"]).into()));
+        let base = repository.git("rev-parse HEAD");
+        if number == 1 {
+            repository.git("commit --allow-empty -m harmless");
+        }
+        let on_farm = format!("--farm {}", text(&ready["url"]));
+        repository.hunt_with(0, &format!("{first_hunt} {on_farm} --state .reprise/first"));
+        packages.write("settings.h", NO_SYNCS);
+        let gate = format!("{} {on_farm} --state .reprise/second", base.trim());
+        assert_eq!(repository.origin(1, &gate), "introduced");
+        packages.write("settings.h", "");
+    }
 }

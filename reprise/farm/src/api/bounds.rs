@@ -2,8 +2,8 @@
 //! trusted.
 
 use crate::api::{
-    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece,
-    Source, Submission,
+    CommitBuild, Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX,
+    NewToken, Piece, Source, Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
@@ -79,6 +79,18 @@ impl NewToken {
         name("name", &self.name)?;
         name("secret", &self.secret.0)?;
         require(self.secret.0.len() >= 16, "a token's secret must have at least 16 characters")
+    }
+}
+
+impl CommitBuild {
+    pub(crate) fn check_commit(commit: &str) -> Result<(), String> {
+        name("commit", commit)
+    }
+
+    pub(crate) fn check(&self, commit: &str) -> Result<(), String> {
+        CommitBuild::check_commit(commit)?;
+        name("system", &self.system)?;
+        if self.package.is_empty() { Ok(()) } else { name("package", &self.package) }
     }
 }
 

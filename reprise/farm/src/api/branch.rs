@@ -3,6 +3,7 @@
 use crate::api::FarmId;
 use reprise_campaign::RecheckTask;
 use reprise_driver::runner::BuildId;
+use reprise_plan::Catalog;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -50,6 +51,30 @@ pub struct Source {
     /// and only these then speak for its branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repositories: Vec<Repository>,
+}
+
+/// A build that stands for a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitBuild {
+    /// The system under test.
+    pub system: String,
+    /// Its cargo package, or nothing.
+    pub package: String,
+    /// The build.
+    pub build: BuildId,
+}
+
+impl CommitBuild {
+    /// A build of this catalog's system and package.
+    pub fn of(catalog: &Catalog, build: &BuildId) -> CommitBuild {
+        let package = catalog.package.clone().unwrap_or_default();
+        CommitBuild { system: catalog.system.clone(), package, build: build.clone() }
+    }
+
+    /// Whether it is such a build.
+    pub fn is_of(&self, catalog: &Catalog) -> bool {
+        *self == CommitBuild::of(catalog, &self.build)
+    }
 }
 
 /// A repository's host and path, such as `example.org:team/ledger`. The protocol does not count, but a

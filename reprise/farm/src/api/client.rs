@@ -2,9 +2,9 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Address, Audit, Compared, CorpusPart, Error, Exchange, ExchangeReply, FarmId, Filter,
-    FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms, Network,
-    NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
+    Address, Audit, CommitBuild, Compared, CorpusPart, Error, Exchange, ExchangeReply, FarmId,
+    Filter, FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms,
+    Network, NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
 };
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
@@ -127,6 +127,16 @@ impl Client {
     /// Adds a conclusion of `hunt --base` to one of its campaigns.
     pub fn add_comparison(&self, campaign: &str, compared: &Compared) -> Result<(), Error> {
         self.post(&format!("/campaigns/{campaign}/compared"), compared)
+    }
+
+    /// The builds that stand for the commit with this hash, the best first.
+    pub fn builds_of_commit(&self, commit: &str) -> Result<Vec<CommitBuild>, Error> {
+        self.get(&format!("/commits/{commit}/builds"), Load::Light)
+    }
+
+    /// Has an uploaded build stand for a commit that has none, so that nobody compiles that again.
+    pub fn add_base(&self, commit: &str, base: &CommitBuild) -> Result<(), Error> {
+        self.post(&format!("/commits/{commit}/builds"), base)
     }
 
     /// The latest campaign that the caller has submitted.

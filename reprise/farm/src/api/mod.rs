@@ -23,6 +23,8 @@
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
 //! | `POST /v1/campaigns/ID/compared` | its owner's | [`Compared`] | |
+//! | `GET /v1/commits/HASH/builds` | user | | [`CommitBuild`]s, the best first |
+//! | `POST /v1/commits/HASH/builds` | user | a [`CommitBuild`] that was compiled as a base | |
 //! | `GET /v1/own-latest-campaign` | user | | [`Status`], or null |
 //! | `POST /v1/corpora` | user | [`CorpusPart`] | |
 //! | `GET /v1/corpora/NAME` | user | | [`CorpusPart`] |
@@ -68,7 +70,7 @@ pub(crate) use bounds::{DEPTH_MAX, is_shallow};
 pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
-pub use branch::{Commit, Comparison, FollowedBranch, Presence, Repository, Source};
+pub use branch::{Commit, CommitBuild, Comparison, FollowedBranch, Presence, Repository, Source};
 pub(crate) use campaign::whole_name;
 pub use campaign::{
     Audit, Confirmation, Ending, FindingView, Priority, Results, Status, Submission,

@@ -11,6 +11,7 @@
 
 mod builds;
 mod chunks;
+mod commit_builds;
 mod compaction;
 mod corpora;
 mod error;

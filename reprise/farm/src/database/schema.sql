@@ -326,6 +326,7 @@ CREATE TABLE commits (
     PRIMARY KEY (system, branch, id, package)
 );
 CREATE INDEX commits_by_time ON commits (system, branch, package, time, id);
+CREATE INDEX commits_by_id ON commits (id);
 
 -- Which of those each branch is at, since which campaign. `tip_at` is from that campaign's source.
 CREATE TABLE heads (
@@ -336,6 +337,15 @@ CREATE TABLE heads (
     tip_at  BIGINT NOT NULL,
     since   BIGINT NOT NULL,
     PRIMARY KEY (system, branch, package)
+);
+
+-- The first build of each commit that was compiled as a change's base, since no branch had it here.
+CREATE TABLE bases (
+    revision TEXT NOT NULL,
+    system   TEXT NOT NULL,
+    package  TEXT NOT NULL,
+    build    TEXT NOT NULL,
+    PRIMARY KEY (revision, system, package)
 );
 
 -- All the parents of each commit, and the first campaign that named them.

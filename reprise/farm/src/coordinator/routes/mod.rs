@@ -46,6 +46,7 @@ pub(crate) fn router(app: Arc<App>) -> Router {
         .route("/v1/own-latest-campaign", get(v1::own_latest_campaign))
         .route("/v1/chunks", post(v1::upload_chunks))
         .route("/v1/chunks/{hash}", get(v1::download_chunk))
+        .route("/v1/commits/{id}/builds", get(tracked::builds_of_commit).post(tracked::add_base))
         .route("/v1/corpora", post(v1::upload_corpus))
         .route("/v1/corpora/{name}", get(v1::download_corpus))
         .route("/v1/corpora/{name}/packed", get(v1::packed_corpus))

@@ -56,3 +56,21 @@ pub(super) async fn unfollow(State(app): Shared, User(user): User, uri: Uri) -> 
     })
     .await
 }
+
+pub(super) async fn builds_of_commit(
+    State(app): Shared,
+    User(user): User,
+    Named(commit): Named<String>,
+) -> Answer {
+    app.answer(&user.name, Queue::Read, move |db| db.builds_of_commit(&commit).map(Json)).await
+}
+
+pub(super) async fn add_base(
+    State(app): Shared,
+    User(user): User,
+    Named(commit): Named<String>,
+    message: Message,
+) -> Answer {
+    let base = message.parse()?;
+    app.answer(&user.name, Queue::Write, move |db| db.add_base(&commit, &base).map(Json)).await
+}

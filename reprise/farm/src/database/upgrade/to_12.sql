@@ -33,3 +33,15 @@ CREATE TABLE reruns (
     seeds        BYTEA NOT NULL,
     PRIMARY KEY (campaign, occurrence)
 );
+
+DROP INDEX IF EXISTS commits_by_id;
+CREATE INDEX commits_by_id ON commits (id);
+
+DROP TABLE IF EXISTS bases;
+CREATE TABLE bases (
+    revision TEXT NOT NULL,
+    system   TEXT NOT NULL,
+    package  TEXT NOT NULL,
+    build    TEXT NOT NULL,
+    PRIMARY KEY (revision, system, package)
+);
