@@ -26,6 +26,8 @@ A commit's first build stands for it. It is looked for in this order.
 
 So a working tree's build is stored, but is used only after one traced compilation of the commit has been accepted. That compilation's own result is dropped. A tree with an untracked file that the build did not write stores nothing, since a compiler may pick that file up.
 
+A system of executables is named after its program, so two descriptions in one commit often share a name. A build therefore stands for a commit only for its own description's path.
+
 A farm does not check. Its build of a branch's commit is nearly always CI's, and checking would cost each base a compilation on a runner. It has one guard: if the checkout is the base commit itself, and the farm's build equals the head, the change can only be outside the repository, so the commit is compiled.
 
 ## What is left

@@ -3,6 +3,7 @@
 use super::checkout::Checkout;
 use super::remote::Remote;
 use crate::build_choice::BuildChoice;
+use crate::gate::description_of;
 use crate::show::note;
 use anyhow::{Context, Result, ensure};
 use reprise_farm::api::{Commit, Repository, Source};
@@ -49,6 +50,7 @@ impl SourceChoice {
             source.branch = self.branch.as_ref().unwrap_or(&source.branch).clone();
             source.is_modified |= !build.patches.is_empty();
             source.is_reset = self.reset;
+            source.description = description_of(build).unwrap_or_default();
             if !source.branch.is_empty() && Checkout(&directory).has(&source.commit) {
                 source.tip_at = Checkout(&directory).tip_at(&source.branch, &source.commit)?;
             }
@@ -179,6 +181,7 @@ fn of_no_branch(commit: Commit) -> Source {
         tip_at,
         parents: BTreeMap::new(),
         repositories: Vec::new(),
+        description: String::new(),
     }
 }
 

@@ -2,7 +2,7 @@
 
 use super::checkout::Checkout;
 use super::outside::{self, Inputs};
-use super::stored::{Shelf, StoredBuild, unedited_commit};
+use super::stored::{Shelf, StoredBuild, description_of, unedited_commit};
 use crate::Context;
 use crate::build_choice::BuildChoice;
 use crate::farm::Farm;
@@ -107,10 +107,14 @@ impl Base {
         let has_no_change = unedited_commit(choice).is_some_and(|(own, _)| own == *commit);
         let may_be_of_change = |build: &BuildId| has_no_change && build == head.id();
         let Some(farm) = farm else { return stored_or_compiled(cx, commit, choice, head) };
-        let mut stored = farm.ask(|client| client.builds_of_commit(commit))?.into_iter();
-        if let Some(CommitBuild { build, .. }) =
-            stored.find(|stored| stored.is_of(catalog) && !may_be_of_change(&stored.build))
-        {
+        let package = description_of(choice).or(catalog.package.clone()).unwrap_or_default();
+        let standing_for =
+            |build| CommitBuild { system: catalog.system.clone(), package: package.clone(), build };
+        let is_usable = |stored: &CommitBuild| {
+            *stored == standing_for(stored.build.clone()) && !may_be_of_change(&stored.build)
+        };
+        let stored = farm.ask(|client| client.builds_of_commit(commit))?;
+        if let Some(CommitBuild { build, .. }) = stored.into_iter().find(is_usable) {
             note(format_args!(
                 "note: the base is the farm's build {} of {commit:.12}",
                 build.short()
@@ -119,9 +123,8 @@ impl Base {
             return cx.find_build(build.as_str());
         }
         let build = stored_or_compiled(cx, commit, choice, head)?;
-        let offer =
-            |id| Ok(farm.ask(|client| client.add_base(commit, &CommitBuild::of(catalog, &id)))?);
-        if let Err(error) = farm.upload(&build).and_then(offer) {
+        let offer = |base| Ok(farm.ask(|client| client.add_base(commit, &base))?);
+        if let Err(error) = farm.upload(&build).map(standing_for).and_then(offer) {
             note(format_args!("note: the farm does not keep the base, because {error:#}"));
         }
         Ok(build)

@@ -13,7 +13,7 @@ mod outside;
 mod stored;
 
 pub use base::Base;
-pub use stored::UneditedTree;
+pub use stored::{UneditedTree, description_of};
 
 use crate::commands::seconds;
 use crate::jobs::{Jobs, interrupted};

@@ -32,14 +32,9 @@ pub(super) struct StoredBuild {
 impl Shelf {
     /// That of the package or description from which `head` was made.
     pub fn of(cx: &Context, commit: &str, choice: &BuildChoice, head: &Build) -> Result<Shelf> {
-        let subject = match &choice.system {
-            Some(file) => {
-                let here = directory_of(choice)?;
-                let file = here.join(file.file_name().unwrap_or_default());
-                // Such a build holds the simulator of the version that packed it.
-                let version = env!("CARGO_PKG_VERSION");
-                format!("{} {version}", file.strip_prefix(top_of(&here)?)?.display())
-            }
+        let subject = match description_of(choice) {
+            // Such a build holds the simulator of the version that packed it.
+            Some(path) => format!("{path} {}", env!("CARGO_PKG_VERSION")),
             None => head.package().context("add --system FILE, or name the base by its build")?,
         };
         let name = format!("{commit}-{:016x}", xxhash_rust::xxh3::xxh3_64(subject.as_bytes()));
@@ -101,4 +96,10 @@ pub(super) fn unedited_commit(choice: &BuildChoice) -> Option<(String, Vec<PathB
     let commit = output(git(&top).args(["rev-parse", "--verify", "HEAD"])).ok()?;
     let [edited, added] = changes_since(&commit, &top).ok()?;
     edited.is_empty().then(|| (commit, added.iter().map(|name| top.join(name)).collect()))
+}
+
+/// The path within its repository of the description that is chosen, if one is.
+pub fn description_of(choice: &BuildChoice) -> Option<String> {
+    let (name, here) = (choice.system.as_ref()?.file_name()?, directory_of(choice).ok()?);
+    Some(here.join(name).strip_prefix(top_of(&here).ok()?).ok()?.display().to_string())
 }

@@ -59,7 +59,12 @@ impl Repository {
 
     #[track_caller]
     fn hunt_with(&self, status: i32, options: &str) -> Value {
-        let hunt = format!("hunt --system reprise.toml --seeds 0..40 -j2 --json {options}");
+        self.hunt_of(status, "reprise.toml", options)
+    }
+
+    #[track_caller]
+    fn hunt_of(&self, status: i32, description: &str, options: &str) -> Value {
+        let hunt = format!("hunt --system {description} --seeds 0..40 -j2 --json {options}");
         let mut hunt = self.workdir.command(&hunt);
         hunt.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", std::env::var_os("PATH").unwrap());
         hunt.env("XDG_CACHE_HOME", self.cache.path()).envs(self.variables.clone());
@@ -407,7 +412,7 @@ fn a_hunt_of_an_outside_edit_or_an_untracked_file_does_not_make_that_the_bases()
     assert!(repository.refusal("HEAD").contains("settings.h is outside"));
 
     let repository = Repository::new();
-    let build = format!("cat *.h > all.inc; {BUILD} -include all.inc");
+    let build = format!("cat *.h > all.inc || true; {BUILD} -include all.inc");
     repository.commit(&repository.sound.replace(BUILD, &build));
     repository.workdir.write("settings.h", NO_SYNCS);
     repository.hunt_with(1, "");
@@ -434,4 +439,18 @@ fn a_farm_has_the_build_of_each_base_for_machines_that_are_new() {
         assert_eq!(repository.origin(1, &gate), "introduced");
         packages.write("settings.h", "");
     }
+}
+
+#[test]
+fn a_farms_build_of_another_description_is_not_the_base() {
+    let (farm, mut repository) = (Workdir::new(), Repository::new());
+    let (_up, ready) = start_farm(&farm);
+    repository.variables.push(("REPRISE_TOKEN", text(&ready["token"]).into()));
+    repository.workdir.write("other.toml", &repository.buggy());
+    repository.git("add other.toml");
+    repository.git("commit -m other");
+    let on_farm = format!("--farm {}", text(&ready["url"]));
+    repository.hunt_of(0, "other.toml", &format!("{on_farm} --detach --state .reprise/other"));
+    repository.commit(&repository.buggy());
+    assert_eq!(repository.origin(1, &format!("HEAD^ {on_farm}")), "introduced");
 }

@@ -43,6 +43,11 @@ fn name(field: &str, text: &str) -> Result<(), String> {
     require(fits, &format!("`{field}` must be 1 to 128 bytes of printable text"))
 }
 
+fn check_path(path: &str) -> Result<(), String> {
+    let fits = path.len() <= 1024 && !path.contains(char::is_control);
+    require(fits, "a description's path must be printable, and at most 1024 bytes")
+}
+
 fn within(bytes: usize, what: &str, value: &impl Serialize) -> Result<(), String> {
     match serde_json::to_vec(value) {
         Ok(json) if depth(&json) > DEPTH_MAX => {
@@ -90,7 +95,7 @@ impl CommitBuild {
     pub(crate) fn check(&self, commit: &str) -> Result<(), String> {
         CommitBuild::check_commit(commit)?;
         name("system", &self.system)?;
-        if self.package.is_empty() { Ok(()) } else { name("package", &self.package) }
+        check_path(&self.package)
     }
 }
 
@@ -166,6 +171,7 @@ impl Source {
             "`parents` may have at most 1250 commits, with 16 parents each",
         )?;
         within(4 << 10, "the list of repositories", &self.repositories)?;
+        check_path(&self.description)?;
         let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
         require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
         let is_of_branch = !(self.is_modified || self.branch.is_empty());

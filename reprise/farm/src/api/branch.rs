@@ -3,7 +3,6 @@
 use crate::api::FarmId;
 use reprise_campaign::RecheckTask;
 use reprise_driver::runner::BuildId;
-use reprise_plan::Catalog;
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -51,6 +50,10 @@ pub struct Source {
     /// and only these then speak for its branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repositories: Vec<Repository>,
+    /// For a build of executables, the path of their description in the repository. A commit may have several
+    /// of one system.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
 }
 
 /// A build that stands for a commit.
@@ -58,23 +61,10 @@ pub struct Source {
 pub struct CommitBuild {
     /// The system under test.
     pub system: String,
-    /// Its cargo package, or nothing.
+    /// Its cargo package, or else as [`Source::description`].
     pub package: String,
     /// The build.
     pub build: BuildId,
-}
-
-impl CommitBuild {
-    /// A build of this catalog's system and package.
-    pub fn of(catalog: &Catalog, build: &BuildId) -> CommitBuild {
-        let package = catalog.package.clone().unwrap_or_default();
-        CommitBuild { system: catalog.system.clone(), package, build: build.clone() }
-    }
-
-    /// Whether it is such a build.
-    pub fn is_of(&self, catalog: &Catalog) -> bool {
-        *self == CommitBuild::of(catalog, &self.build)
-    }
 }
 
 /// A repository's host and path, such as `example.org:team/ledger`. The protocol does not count, but a

@@ -1,7 +1,8 @@
 //! The builds that stand for a commit when a change is compared with it.
 
 use crate::api::CommitBuild;
-use crate::database::sql::values;
+use crate::database::sql::{Json, values};
+use crate::database::state::Progress;
 use crate::database::{Database, Error};
 
 impl Database {
@@ -10,15 +11,23 @@ impl Database {
     pub fn builds_of_commit(&self, commit: &str) -> Result<Vec<CommitBuild>, Error> {
         CommitBuild::check_commit(commit).map_err(Error::Invalid)?;
         let of_branches =
-            "SELECT system, package, build FROM commits JOIN builds ON builds.id = build
+            "SELECT system, package, build, state FROM commits JOIN progress USING (campaign)
+                           JOIN builds ON builds.id = build
                            WHERE commits.id = $1 ORDER BY campaign";
         let of_bases = "SELECT system, package, build FROM bases JOIN builds ON builds.id = build
                         WHERE revision = $1";
         self.pool.read(|sql| {
-            let mut rows = sql.rows(of_branches, values![commit])?;
-            rows.extend(sql.rows(of_bases, values![commit])?);
-            let build = |(system, package, build)| CommitBuild { system, package, build };
-            Ok(rows.into_iter().map(build).collect())
+            let mut builds = Vec::new();
+            for (system, package, build, Json(hunt)) in sql.rows(of_branches, values![commit])? {
+                let Progress { source, .. } = hunt;
+                let description = source.map(|source| source.description);
+                let package = description.filter(|path| !path.is_empty()).unwrap_or(package);
+                builds.push(CommitBuild { system, package, build });
+            }
+            for (system, package, build) in sql.rows(of_bases, values![commit])? {
+                builds.push(CommitBuild { system, package, build });
+            }
+            Ok(builds)
         })
     }
 

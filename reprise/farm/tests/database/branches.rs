@@ -107,6 +107,7 @@ impl Team {
                 tip_at,
                 parents,
                 repositories,
+                description: String::new(),
             };
             (it.build_id, it.goal.recheck) = (build_of(number).0, true);
             it.catalog.package = Some("store".into());

@@ -44,6 +44,7 @@ fn source(branch: &str, id: &str, parents: &[&str]) -> Option<Source> {
         tip_at: 0,
         parents,
         repositories: Vec::new(),
+        description: String::new(),
     })
 }
 

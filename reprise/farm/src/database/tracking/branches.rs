@@ -231,6 +231,7 @@ impl Branch {
                 tip_at: 0,
                 parents: BTreeMap::new(),
                 repositories: Vec::new(),
+                description: String::new(),
             }),
         })
     }
