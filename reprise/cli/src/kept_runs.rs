@@ -8,7 +8,7 @@ use anyhow::{Context as _, Result};
 use reprise_campaign::guided::failure_id;
 use reprise_driver::runner::{Build, BuildId, Run};
 use reprise_driver::triage::{BuildOracle, Oracle, RunMode, TriageError};
-use reprise_plan::{Catalog, FailureKind, Plan};
+use reprise_plan::{Catalog, FailureKind, FunctionShape, Plan};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Write};
@@ -140,6 +140,10 @@ impl Oracle for Keeping<'_> {
 
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run_as(RunMode::Tight, plan, BuildOracle::run_with_tight_limits)
+    }
+
+    fn functions(&self, detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
+        self.oracle.functions(detailed)
     }
 
     fn jobs(&self) -> usize {

@@ -34,7 +34,9 @@ pub use machine::{
     SocketId, SocketState, address_of, node_at,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
-pub use scheduling::{AccessStall, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site};
+pub use scheduling::{
+    AccessStall, FunctionShape, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site,
+};
 pub use site::{BUGGIFY_MARK, Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 

@@ -3,6 +3,8 @@
 use crate::{Instant, Span, WallTime};
 use alloc::string::String;
 use alloc::vec::Vec;
+use core::ops::Range;
+use serde::{Deserialize, Serialize};
 
 /// The part of a [`Machine`](crate::Machine) that a thread scheduler uses. None of these calls is a
 /// point at which a process can be killed or paused, and none appears in a trace by itself.
@@ -53,6 +55,9 @@ pub trait Scheduling {
 
     /// Strikes with one of those, and says how long the running thread must stop for.
     fn reach_awaited_site(&mut self, fault: usize, thread: &dyn Fn() -> String) -> Span;
+
+    /// Says through which code the thread came there: each frame as `FILE+0xADDRESS`, innermost first.
+    fn note_stalled_stack(&mut self, fault: usize, stack: Vec<String>);
 
     /// Tells the guided search of a site that a thread has reached. `name` gives nothing for a site
     /// that is not worth a stall.
@@ -186,6 +191,20 @@ impl<'a> StallSite<'a> {
             _ => None,
         }
     }
+}
+
+/// A function of an executable or a library, as `verify` compares it with those of another build.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FunctionShape {
+    /// The last part of its file's path.
+    pub file: String,
+    /// Its addresses in that file.
+    pub code: Range<u64>,
+    /// A hash of its code, which stays the same when it or anything that it uses moves.
+    pub shape: u64,
+    /// The addresses at which a stall can make a difference, in order, if they were asked for.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<u64>,
 }
 
 /// A thread's visit to a [`StallSite`].

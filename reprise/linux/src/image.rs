@@ -2,8 +2,8 @@
 
 use crate::loader::{Executable, LoadError, dependencies, rewrite};
 use crate::root::{Branch, Roots, Table, Tree};
-use reprise_host::Patches;
-use std::collections::BTreeMap;
+use reprise_host::{FunctionShape, Patches};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -63,6 +63,11 @@ impl Image {
     /// For each such file, the watched code that has run since the last call.
     pub fn take_code_that_ran(&self) -> Vec<Vec<Range<u64>>> {
         self.code.values().map(|file| file.take_code_that_ran()).collect()
+    }
+
+    /// The functions of those files, with the sites of those that have the `detailed` shapes.
+    pub fn function_shapes(&self, detailed: &BTreeSet<u64>) -> Vec<FunctionShape> {
+        self.code.values().flat_map(|file| file.function_shapes(detailed)).collect()
     }
 
     /// Has it keep what runs rewrite, for a process that makes only one run.

@@ -43,7 +43,7 @@ pub use probability::{FailureProbability, FailureProbabilityAt};
 pub use reporting::{IgnoredSymptom, Reporting};
 #[doc(hidden)]
 pub use reprise_host::unportable_instructions;
-pub use reprise_host::{NodeId, Span, StallSite};
+pub use reprise_host::{FunctionShape, NodeId, Span, StallSite, split_site};
 pub use salt::{fix_salt, salted};
 pub use seed::{ParseSeedError, Seed};
 pub use trace::{

@@ -150,4 +150,8 @@ pub struct FaultEffect {
     /// The instructions at which an `access_stall` last stopped threads, each once, the latest last.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub sites: Vec<String>,
+    /// The frames of the threads that a `site_stall` stopped, each as `FILE+0xADDRESS`, or as `?` if the
+    /// thread's process runs scripts or generated code. A guided search's runs leave them out.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stack: Vec<String>,
 }

@@ -101,6 +101,8 @@ pub enum Request<'a> {
     Watch(Vec<Vec<Range<u64>>>),
     /// Say which of them have run since the last such reply.
     Ran,
+    /// Describe the functions of the executables and libraries, with the sites of those that have these shapes.
+    Functions(Vec<u64>),
 }
 
 /// The conditions of an experiment into why two runs differed.
@@ -306,6 +308,8 @@ pub enum Reply<'a> {
     GuestFiles(Vec<Range<u64>>),
     /// For each file, the watched code that has newly run.
     Ran(Vec<Vec<Range<u64>>>),
+    /// Those functions.
+    Functions(Vec<crate::FunctionShape>),
     /// The process is about to exit. The recorder says in which handler.
     Died(CrashReport<'a>),
 }

@@ -128,6 +128,10 @@ impl reprise::Guests for Loaded {
     fn take_code_that_ran(&self) -> Vec<Vec<Range<u64>>> {
         self.image.take_code_that_ran()
     }
+
+    fn functions(&self, detailed: Vec<u64>) -> Vec<reprise_host::FunctionShape> {
+        self.image.function_shapes(&detailed.into_iter().collect())
+    }
 }
 
 pub fn loaded() -> &'static Loaded {

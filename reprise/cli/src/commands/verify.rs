@@ -18,7 +18,7 @@ use reprise_campaign::{Finding, StoredFinding};
 use reprise_driver::runner::{Build, BuildId, Input, Runner};
 use reprise_driver::triage::{
     Counterexample, Difference, FailureType, Hardened, Oracle, OtherBug, Source, Tally,
-    TriageError, Verdict, Verification, harden,
+    TriageError, Unswept, Verdict, Verification, harden,
 };
 use reprise_plan::{Failure, FailureKind, Plan};
 use serde_json::{Value, json};
@@ -412,7 +412,7 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
                     " The variations pass, but longer faults or a pause bring it back."
                 }
                 (_, Source::Reaimed) => {
-                    " The variations pass, but it comes back if their faults strike at other calls."
+                    " The variations pass, but it comes back if their faults strike at other calls or sites."
                 }
                 (_, Source::Seed) => {
                     " The variations pass, but a seed still fails in the same way."
@@ -429,11 +429,21 @@ fn conclusion(seen: &Verification, gap: Option<String>) -> String {
              Verify the fix apart from that change, or give --trust-check if the check is as strict \
              as it was."
         ),
-        (None, _) if seen.unswept > 0 => format!(
+        (None, _) if let Some(Unswept::Calls(counts)) = seen.unswept => format!(
             "Nothing fails, but the plan's faults wait for a number of calls, and the edit may have \
              moved the bug to any of {} others. That is too many to try, so verify a shorter plan.",
-            grouped(seen.unswept as u64)
+            grouped(counts as u64)
         ),
+        (None, _) if seen.unswept == Some(Unswept::Sites) => {
+            "Nothing fails, but the edit may have moved the race to too many sites to try. Verify \
+             the fix apart from other changes, and with a shrunk plan."
+                .into()
+        }
+        (None, _) if seen.unswept == Some(Unswept::SeldomCaught) => {
+            "Nothing fails, but the edit may have only moved the plan's stall out of the race. Stalls \
+             that no edit can evade showed the bug too seldom on the old build to rule that out."
+                .into()
+        }
         (None, _) if seen.was_stopped => {
             "Nothing fails so far, but the budget is spent. Run the same command again to go on."
                 .into()

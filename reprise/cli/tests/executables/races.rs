@@ -171,6 +171,80 @@ fn a_kill_during_a_stall_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
     assert_eq!(verdict_with(source, 0), "fixed");
 }
 
+/// A plan that stalls a thread at a site, and then kills its node.
+fn stall_and_kill(site: &str) -> String {
+    format!(
+        r#"{{"luck": "0", "calm_at": "2s", "calm_for": "15s",
+        "workload": {{"clients": 1, "mix": {{}}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0}},
+        "faults": [{{"at": "1s", "lasts": "121ms", "target": "all", "do": {{"site_stall": "{site}"}}}},
+                   {{"at": "1s", "on": {{"after": "site_stall", "delay": "120ms"}}, "target": "prober", "do": "crash", "crash_point": {{}}}}]}}"#
+    )
+}
+
+/// Makes the first source's build the old one, and returns what gives the verdict on an edited one.
+fn verifier<'a>(
+    workdir: &'a Workdir,
+    source: &str,
+    compile_line: &'a str,
+) -> impl Fn(&str, i32) -> Value + use<'a> {
+    let build = move |source: &str| {
+        workdir.write("edited.c", source);
+        let mut shell = Command::new("sh");
+        let shell = shell.args(["-c", compile_line]).current_dir(workdir.path(""));
+        assert!(shell.status().unwrap().success());
+        run(workdir, 0, "build")["build_id"].take()
+    };
+    let before = build(source);
+    run(workdir, 1, "replay plan.json");
+    move |source, status| {
+        build(source);
+        run(workdir, status, &format!("verify plan.json --before {}", text(&before)))["verdict"]
+            .take()
+    }
+}
+
+#[test]
+fn taking_the_io_out_of_a_window_is_no_fix_even_without_symbols() {
+    let workdir = compiled("applied.c");
+    describe(&workdir, &[]);
+    workdir.write("plan.json", &stall_and_kill("write"));
+    let logs = r#"{ write(1, "\n", 1); }"#;
+    let source = workdir.read("applied.c").replace("{ checked++; }", logs);
+    let verdict_with = verifier(&workdir, &source, "cc -O2 -w -s -o guest edited.c");
+    assert_eq!(verdict_with(&source.replace("check_change();", ""), 1), "not_fixed");
+    assert_eq!(verdict_with(&source.replace("count > 1", "1"), 0), "fixed");
+
+    // This edit changes data, and no code.
+    let quiet = |source: &str, level| {
+        source.replace("check_change();", "if (verbose) check_change();").replace(
+            "static int file;",
+            &format!("static int file;\nvolatile int verbose __attribute__((section(\".data\"))) = {level};"),
+        )
+    };
+    let verdict_with = verifier(&workdir, &quiet(&source, 1), "cc -O2 -w -s -o guest edited.c");
+    assert_eq!(verdict_with(&quiet(&source, 0), 1), "not_fixed");
+}
+
+#[test]
+fn a_true_fix_is_verified_in_a_program_with_many_busy_functions() {
+    let workdir = compiled("applied.c");
+    describe(&workdir, &[]);
+    workdir.write("plan.json", &stall_and_kill("check_change+0x0"));
+    let functions = (0..1500).map(|n| format!("void f{n}(void) {{ checked += {n}; }}\n"));
+    let calls = String::from_iter((0..1500).map(|n| format!("f{n}();")));
+    let busy = format!(
+        "{}void *busy(void *unused) {{ for (;; usleep(10000)) {{ {calls} }} }}\nint main(",
+        String::from_iter(functions)
+    );
+    let source = workdir.read("applied.c").replace("int main(", &busy).replace(
+        "pthread_create(",
+        "pthread_create(&(pthread_t){0}, NULL, busy, NULL), pthread_create(",
+    );
+    let verdict_with = verifier(&workdir, &source, "cc -w -o guest edited.c");
+    assert_eq!(verdict_with(&source.replace("check_change();", ""), 1), "not_fixed");
+    assert_eq!(verdict_with(&source.replace("count > 1", "1"), 0), "fixed");
+}
+
 #[test]
 fn a_farms_sandbox_lists_sites_and_stalls_at_them() {
     let workdir = compiled("applied.c");

@@ -63,5 +63,7 @@ pub use vary::vary;
 pub use verify::changed_check::changed_check;
 pub use verify::deleted_check::deleted_check;
 pub use verify::unformatted;
-pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
+pub use verify::{
+    Counterexample, OtherBug, Seeds, Source, Tally, Unswept, Verdict, Verification, verify,
+};
 pub use wording::Wording;

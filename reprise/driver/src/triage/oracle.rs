@@ -4,7 +4,7 @@
 use crate::runner::{Build, BuildId, Run, RunError, Runner};
 use crate::triage::Allowance;
 use crate::triage::parallel::{Batch, RunMode, on_threads};
-use reprise_plan::{Catalog, Plan};
+use reprise_plan::{Catalog, FunctionShape, Plan};
 use std::sync::{Arc, Mutex};
 
 /// Runs plans on one build.
@@ -34,6 +34,11 @@ pub trait Oracle: Sync {
         wanted: &(dyn Fn(usize, &Run) -> bool + Sync),
     ) -> Result<Batch, TriageError> {
         on_threads(self, plans, mode, wanted)
+    }
+
+    /// The functions of the build's executables, with the sites of those that have the `detailed` shapes.
+    fn functions(&self, _detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
+        Ok(Vec::new())
     }
 
     /// Whether its jobs would otherwise be idle, so that runs which may never be needed cost nothing.
@@ -151,6 +156,10 @@ impl Oracle for BuildOracle {
 
     fn run_with_tight_limits(&self, plan: &Plan) -> Result<Run, TriageError> {
         self.run_as(RunMode::Tight, plan)
+    }
+
+    fn functions(&self, detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
+        Ok(Runner::new(&self.build).functions(detailed)?)
     }
 
     fn jobs(&self) -> usize {

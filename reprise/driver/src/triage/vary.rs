@@ -177,13 +177,15 @@ pub(crate) fn forget_sites(mut plan: Plan) -> Plan {
     plan
 }
 
-/// Whether a plan stalls a thread in code that it names. If that passes after an edit, the race may only
-/// have moved elsewhere.
-pub(crate) fn names_code(plan: &Plan) -> bool {
-    plan.faults.iter().any(|fault| {
-        matches!(&fault.action, Action::SiteStall(name)
-            if StallSite::parse(name).is_some_and(|site| site.anywhere() != name))
-    })
+/// A variation with the stalls of the plan from which it stems, whatever [`forget_sites`] made of them.
+pub(crate) fn with_sites_of(original: &Plan, mut varied: Plan) -> Plan {
+    varied.faults.truncate(original.faults.len());
+    for (fault, own) in varied.faults.iter_mut().zip(&original.faults) {
+        if matches!(own.action, Action::SiteStall(_)) {
+            fault.action = own.action.clone();
+        }
+    }
+    varied
 }
 
 /// The numbers of calls that a plan's faults let pass before they fire.

@@ -271,6 +271,7 @@ impl Toy {
             times.retain(|&at| at <= end);
             FaultEffect {
                 sites: Vec::new(),
+                stack: Vec::new(),
                 roles: Vec::new(),
                 kind: fault.action.kind().name().into(),
                 struck,

@@ -144,6 +144,9 @@ impl Running<'_> {
     fn stall_for(&mut self, fault: usize) {
         let kernel = &*self.kernel;
         let stall = machine(self.host).reach_awaited_site(fault, &|| kernel.describe_place());
+        if !kernel.scheduler.interest.features {
+            machine(self.host).note_stalled_stack(fault, kernel.places_on_stack());
+        }
         self.deschedule(stall.as_micros() * 1_000);
         self.look_for_site_stalls();
     }

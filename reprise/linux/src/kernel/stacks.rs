@@ -20,7 +20,18 @@ const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
     pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
 /// The files that hold virtual machines, and the rest of Go's standard library.
-const INTERPRETERS: [&str; 5] = ["libjvm", "libpython", "python", "libnode", "libruby"];
+const INTERPRETERS: [&str; 10] = [
+    "libjvm",
+    "libpython",
+    "python",
+    "libnode",
+    "libruby",
+    "beam.smp",
+    "libperl",
+    "perl",
+    "php",
+    "liblua",
+];
 const GO_PACKAGES: &str = "bufio bytes compress container context crypto encoding errors fmt hash io log \
     maps math mime net os path reflect regexp slices sort strconv strings sync time type unicode vendor";
 
@@ -28,6 +39,20 @@ impl Kernel {
     /// Each frame of a thread's stack, innermost first, as an address in an executable.
     pub fn frames(&self, id: ThreadId) -> impl Iterator<Item = (&Module, u64)> {
         self.unwind(id).take(FRAMES_MAX).map(|(module, place, _)| (module, place.address))
+    }
+
+    /// The current thread's whole stack, as [`Scheduling::note_stalled_stack`](reprise_host::Scheduling) takes it.
+    pub(super) fn places_on_stack(&self) -> Vec<String> {
+        let is_interpreter = |module: &Module| {
+            INTERPRETERS.iter().any(|start| module.executable.name.starts_with(start))
+        };
+        if self.memory().has_generated_code() || self.memory().modules.iter().any(is_interpreter) {
+            return vec!["?".into()];
+        }
+        let frames = self.unwind(self.current);
+        frames
+            .map(|(module, place, _)| format!("{}+{:#x}", module.executable.name, place.address))
+            .collect()
     }
 
     /// The functions on a thread's whole stack, innermost first.

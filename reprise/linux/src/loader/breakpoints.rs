@@ -34,9 +34,12 @@ impl Executable {
             StallSite::AnyInstruction => self.accesses_anywhere(luck),
             StallSite::Call(..) | StallSite::AnyCall => Vec::new(),
         };
-        let traps = instructions.iter().filter_map(|instruction| self.runs_at(instruction.ip()));
-        let is_plain_code = |&address: &u64| self.is_stub(address) || self.is_plain_code(address);
-        traps.filter(is_plain_code).collect()
+        instructions.iter().filter_map(|instruction| self.trap_for(instruction.ip())).collect()
+    }
+
+    /// Where the trap for the instruction at an original address goes, if it can have one.
+    pub(super) fn trap_for(&self, address: u64) -> Option<u64> {
+        self.runs_at(address).filter(|&trap| self.is_stub(trap) || self.is_plain_code(trap))
     }
 
     fn any_access(&self, function: u64, luck: u64) -> Option<Instruction> {
@@ -59,7 +62,7 @@ impl Executable {
     }
 
     /// Those of the function at an address. A trap must be at the start of one, or would make it another.
-    fn instructions_around(&self, address: u64) -> Vec<Instruction> {
+    pub(super) fn instructions_around(&self, address: u64) -> Vec<Instruction> {
         let function = self.functions.at(address).filter(|function| function.stays_in_place);
         let decoder = function.and_then(|Function { range, .. }| {
             let code = Elf::parse(self.original).ok()?.bytes_at(range)?;

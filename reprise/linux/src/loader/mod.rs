@@ -15,6 +15,7 @@ pub(crate) mod owners;
 mod patches;
 mod rewrite;
 mod rewriting;
+mod shapes;
 mod stubs;
 mod targets;
 mod turns;

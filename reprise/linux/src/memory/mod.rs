@@ -86,6 +86,11 @@ pub(crate) struct AddressSpace {
 }
 
 impl AddressSpace {
+    /// Whether it has code that came from no file.
+    pub fn has_generated_code(&self) -> bool {
+        self.searched.iter().any(|pages| self.module_at(pages.start).is_none())
+    }
+
     pub fn new(node: usize) -> Result<AddressSpace> {
         let arena = Arena::acquire();
         let (id, slot) = arena.create(node).ok_or(ENOMEM)?;

@@ -2,8 +2,8 @@
 
 use super::sys;
 use crate::System;
-use reprise_plan::PlanError;
 use reprise_plan::protocol::Reply;
+use reprise_plan::{FunctionShape, PlanError};
 use std::ops::Range;
 
 /// The executables and libraries that a system runs in place of handlers of its own.
@@ -15,6 +15,8 @@ pub trait Guests {
     fn watch(&self, ranges: Vec<Vec<Range<u64>>>);
     /// For each file, the watched code that has run since the last call.
     fn take_code_that_ran(&self) -> Vec<Vec<Range<u64>>>;
+    /// Their functions, with the sites of those that have the `detailed` shapes.
+    fn functions(&self, detailed: Vec<u64>) -> Vec<FunctionShape>;
 }
 
 pub fn guest_files<S: System>() -> Reply<'static> {

@@ -167,6 +167,9 @@ impl Server {
             Request::GuestFiles => Ok(coverage::guest_files::<S>()),
             Request::Watch(ranges) => coverage::watch::<S>(ranges),
             Request::Ran => Ok(coverage::take_code_that_ran::<S>()),
+            Request::Functions(detailed) => Ok(Reply::Functions(
+                S::guests().map(|guests| guests.functions(detailed)).unwrap_or_default(),
+            )),
             Request::Cue(_) => Err(PlanError::new(".", "no story is being told")),
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;

@@ -80,6 +80,7 @@ impl<'a> FaultState<'a> {
                 roles: Vec::new(),
                 count: 0,
                 between: None,
+                stack: Vec::new(),
                 sites: Vec::new(),
             },
         }

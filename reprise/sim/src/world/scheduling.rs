@@ -178,6 +178,15 @@ impl Scheduling for Context<'_, '_> {
         stall
     }
 
+    fn note_stalled_stack(&mut self, fault: usize, stack: Vec<String>) {
+        let known = &mut self.world.faults[fault].effect.stack;
+        for frame in stack {
+            if !known.contains(&frame) {
+                known.push(frame);
+            }
+        }
+    }
+
     fn visited_site(&mut self, visit: Visit, name: &dyn Fn() -> Option<String>) {
         if self.is_running() {
             self.world.recorder.watcher.visited(visit, name);

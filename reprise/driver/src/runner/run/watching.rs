@@ -2,6 +2,7 @@
 
 use super::process::{Process, misunderstood};
 use super::{Input, RunError, Runner};
+use reprise_plan::FunctionShape;
 use reprise_plan::protocol::{Reply, Request, Tracing};
 use std::ops::Range;
 
@@ -14,6 +15,14 @@ impl Runner {
         match self.query(&Request::GuestFiles)? {
             Reply::GuestFiles(places) => Ok(places),
             _ => Err(misunderstood("it did not answer with its files")),
+        }
+    }
+
+    /// Their functions, with the sites of those that have the `detailed` shapes.
+    pub(crate) fn functions(&mut self, detailed: &[u64]) -> Result<Vec<FunctionShape>, RunError> {
+        match self.query(&Request::Functions(detailed.into()))? {
+            Reply::Functions(functions) => Ok(functions),
+            _ => Err(misunderstood("it did not answer with its functions")),
         }
     }
 

@@ -10,7 +10,6 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::origin::is_same_run;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::names_code;
 use crate::triage::{Counts, Difference, FailureType, Oracle, Pair, TriageError, compare};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
@@ -238,9 +237,7 @@ impl<'a> Comparison<'a> {
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
         let mut counts = Counts::default();
-        for Trial { before, after, .. } in
-            self.trials[1..].iter().filter(|trial| !names_code(&trial.plan))
-        {
+        for Trial { before, after, .. } in &self.trials[1..] {
             counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
         }
         let is_identified = self.original.is_some();
@@ -263,7 +260,7 @@ impl<'a> Comparison<'a> {
             counterexample: against.or(doubtful),
             fails_in_the_same_runs: self.fails_in_the_same_runs(),
             stretched: 0,
-            unswept: 0,
+            unswept: None,
             seeds: 0,
             rerun: 0,
             others,

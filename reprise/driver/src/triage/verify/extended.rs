@@ -8,12 +8,13 @@
 
 mod hidden;
 mod judging;
+mod stalls;
 
 use super::aims::{Sweep, near_catches};
 use super::comparison::{Comparison, Observed, Trial};
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
-use super::{Counterexample, Seeds, Source, Verdict, Verification};
+use super::{Counterexample, Seeds, Source, Unswept, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
@@ -29,7 +30,7 @@ const ROUND: usize = 32;
 const JOBS_PER_ROUND: usize = 4;
 /// The simulated events that each source of plans may use, apart from the recorded failures.
 const EVENTS_MAX: u64 = 20_000_000;
-/// The most that a sweep of all counts of calls may use. These take about seven core-minutes.
+/// The most that a sweep may use. These take about seven core-minutes.
 const SWEEP_EVENTS_MAX: u64 = 600_000_000;
 const STRETCHED_MAX: usize = 512;
 /// The most failures from each source that are shrunk to see which bug they are.
@@ -110,13 +111,16 @@ impl<'a> ExtendedSearch<'a> {
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
         if self.seen.verdict == Verdict::Fixed {
-            self.sweep()?;
+            self.sweep_stalls()?;
+        }
+        if self.seen.verdict == Verdict::Fixed {
+            self.sweep_calls()?;
         }
         Ok(())
     }
 
     /// Aims the faults at every count of calls, since an edit may move a window by any number of them.
-    fn sweep(&mut self) -> Result<(), TriageError> {
+    fn sweep_calls(&mut self) -> Result<(), TriageError> {
         let Comparison { before, after, trials, .. } = self.comparison;
         let catch = trials.iter().find(|trial| trial.is_catch()).expect("a fix has catches");
         let mut sweep = Sweep::of(*after, &catch.plan)?;
@@ -130,15 +134,19 @@ impl<'a> ExtendedSearch<'a> {
             }
         }
         if sweep.events > SWEEP_EVENTS_MAX {
-            self.seen.verdict = Verdict::Inconclusive;
-            self.seen.unswept = sweep.len();
+            self.give_up(Unswept::Calls(sweep.len()));
             return Ok(());
         }
-        let mut plans = sweep.plans().peekable();
+        self.try_all(sweep.plans())
+    }
+
+    /// Runs a sweep's plans for as long as the fix stands.
+    fn try_all(&mut self, plans: impl Iterator<Item = Plan>) -> Result<(), TriageError> {
+        let mut plans = plans.peekable();
         self.shrinks_left = SHRINKS_MAX;
         while self.seen.verdict == Verdict::Fixed && plans.peek().is_some() {
             let round = Vec::from_iter(plans.by_ref().take(8 * ROUND));
-            let batch = run_all(*after, &round)?;
+            let batch = run_all(self.comparison.after, &round)?;
             self.seen.cpu += batch.cpu;
             self.seen.stretched += round.len();
             for (plan, run) in round.into_iter().zip(batch.runs) {

@@ -9,6 +9,7 @@
 //! - `comparison` runs them, and weighs the failures of the two builds.
 //! - `unreported` does the same for the failures that the plan leaves out.
 //! - `extended` then tries longer faults, other `aims`, recorded failures and fresh seeds on the new build.
+//! - `windows` says where the edit may have left a race that a `site_stall` showed.
 //! - `unchecked` notices if that build passes only because it checks less.
 
 mod aims;
@@ -22,6 +23,7 @@ mod population;
 mod queue;
 mod unchecked;
 mod unreported;
+mod windows;
 
 pub(super) use aims::timed;
 pub use unchecked::unformatted;
@@ -71,8 +73,8 @@ pub struct Verification {
     pub fails_in_the_same_runs: bool,
     /// How many variations with longer faults, added pauses or other aims the new build ran afterwards.
     pub stretched: usize,
-    /// At how many counts of calls the bug may now lie, if those were too many to try.
-    pub unswept: usize,
+    /// Why the places to which the edit may have moved the bug were not all tried, if they were not.
+    pub unswept: Option<Unswept>,
     /// How many whole seeds it ran after those, recorded failures included.
     pub seeds: usize,
     /// How many recorded failures it ran.
@@ -94,6 +96,17 @@ pub enum Verdict {
     /// or may not be the same bug.
     #[default]
     Inconclusive,
+}
+
+/// Why a sweep was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unswept {
+    /// The bug may now lie at so many counts of calls, which is too many.
+    Calls(usize),
+    /// It may now lie at too many sites.
+    Sites,
+    /// Stalls that the edit cannot evade seldom catch the old build.
+    SeldomCaught,
 }
 
 /// One build's results.

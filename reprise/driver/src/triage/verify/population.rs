@@ -6,7 +6,7 @@
 use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
 use crate::triage::vary::{
-    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
+    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load, with_sites_of,
 };
 use reprise_plan::{Catalog, Plan, Span, Window};
 use std::ops::Range;
@@ -95,7 +95,11 @@ impl Population {
             let rng = &mut KeyedRng::new(self.parents[0].plan.luck, number);
             let parent = self.choose_parent(rng);
             self.parents[parent].children += 1;
-            let varied = forget_sites(vary(&self.parents[parent].plan, catalog, number));
+            let mut varied = forget_sites(vary(&self.parents[parent].plan, catalog, number));
+            // In a large program only its own site catches the old build. A sweep makes up for that bias.
+            if !number.is_multiple_of(4) {
+                varied = with_sites_of(&self.parents[0].plan, varied);
+            }
             let mut varied = with_capped_load(varied, &self.parents[0].plan);
             if self.shows_early && !rng.one_in(8) {
                 let (from, until) = (varied.calm_at + CALM_LOAD, varied.calm_at + varied.calm_for);
