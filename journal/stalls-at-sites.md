@@ -80,5 +80,17 @@ The SDKs' guidance and the tips for roles and settings were not measured either.
 ## `verify`
 
 An edit moves instructions, so an exact site would pass any edit for a fix. Variations use `FUNCTION+*` on both builds, which favours neither. Jittering the offset was rejected, since variations would adapt to the old build's layout.
-That was not enough: an edit that moved the race into a new function, and kept the old one, passed for a fix. So half of the variations stall at `*+*`, which names no code, and only those count towards `fixed`.
-The price is that a true fix in a large program is inconclusive. Sweeping the functions that differ between the two builds would decide it, since a window that remains lies partly in one of them. That is not built.
+That was not enough: an edit that moved the race into a new function, and kept the old one, passed for a fix.
+
+| Option | What was wrong with it |
+|---|---|
+| Count only stalls that name no code: `*+*` for an instruction, and `*` for an I/O call | An edit that took all I/O out of the window passed for a fix. In a large program such stalls seldom hit the window, so a true fix was inconclusive. |
+| Sweep the sites that a census lists, where they differ | A census sees only accesses. The window between `unlock()` and `lock()` has none of the program's own. |
+| Sweep the changed functions | An edit to data, such as a level of logging, changes no function. Nor need the function that holds the window change. |
+| **Sweep the changed functions, and those on the stalled thread's stack** | It costs a run for each site that runs, times the variations that catch the old build eight times. |
+
+Some function runs from one end of the window to the other. If the edit left that function alone, it was on the stack of the old stall, and the sites on either side of that call stand for the rest.
+Functions are matched by a hash of their code without addresses, so a program needs no symbols, and a renamed function is no change.
+
+A script's window has no site, and the interpreter's own functions say nothing of it. So there an `access_stall` stands in on both builds, and a true fix is inconclusive unless that catches the old one.
+An interpreter is known by its file's name or by generated code. One that has neither is swept as if it were the program, which is weaker.

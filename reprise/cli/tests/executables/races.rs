@@ -174,11 +174,17 @@ fn a_kill_during_a_stall_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
 /// A plan that stalls a thread at a site, and then kills its node.
 fn stall_and_kill(site: &str) -> String {
     format!(
-        r#"{{"luck": "0", "calm_at": "2s", "calm_for": "15s",
+        r#"{{"luck": "0", "calm_at": "2s", "calm_for": "1s",
         "workload": {{"clients": 1, "mix": {{}}, "keys": 1, "key_skew": 1, "value_bytes_min": 8, "value_bytes_max": 8, "rate": 0}},
         "faults": [{{"at": "1s", "lasts": "121ms", "target": "all", "do": {{"site_stall": "{site}"}}}},
                    {{"at": "1s", "on": {{"after": "site_stall", "delay": "120ms"}}, "target": "prober", "do": "crash", "crash_point": {{}}}}]}}"#
     )
+}
+
+/// Describes one node, whose seeds are too short and too plain to show a race.
+fn describe_with_plain_seeds(workdir: &Workdir, node: &str) {
+    let profile = "only_faults = ['crash']\nduration = '1s'\ncalm = '1s'";
+    workdir.write("reprise.toml", &format!("[[node]]\n{node}\n[profile]\n{profile}"));
 }
 
 /// Makes the first source's build the old one, and returns what gives the verdict on an edited one.
@@ -206,7 +212,7 @@ fn verifier<'a>(
 #[test]
 fn taking_the_io_out_of_a_window_is_no_fix_even_without_symbols() {
     let workdir = compiled("applied.c");
-    describe(&workdir, &[]);
+    describe_with_plain_seeds(&workdir, "program = './guest'");
     workdir.write("plan.json", &stall_and_kill("write"));
     let logs = r#"{ write(1, "\n", 1); }"#;
     let source = workdir.read("applied.c").replace("{ checked++; }", logs);
@@ -228,12 +234,12 @@ fn taking_the_io_out_of_a_window_is_no_fix_even_without_symbols() {
 #[test]
 fn a_true_fix_is_verified_in_a_program_with_many_busy_functions() {
     let workdir = compiled("applied.c");
-    describe(&workdir, &[]);
+    describe_with_plain_seeds(&workdir, "program = './guest'");
     workdir.write("plan.json", &stall_and_kill("check_change+0x0"));
     let functions = (0..1500).map(|n| format!("void f{n}(void) {{ checked += {n}; }}\n"));
     let calls = String::from_iter((0..1500).map(|n| format!("f{n}();")));
     let busy = format!(
-        "{}void *busy(void *unused) {{ for (;; usleep(10000)) {{ {calls} }} }}\nint main(",
+        "{}void *busy(void *unused) {{ for (;; usleep(100000)) {{ {calls} }} }}\nint main(",
         String::from_iter(functions)
     );
     let source = workdir.read("applied.c").replace("int main(", &busy).replace(
@@ -243,6 +249,28 @@ fn a_true_fix_is_verified_in_a_program_with_many_busy_functions() {
     let verdict_with = verifier(&workdir, &source, "cc -w -o guest edited.c");
     assert_eq!(verdict_with(&source.replace("check_change();", ""), 1), "not_fixed");
     assert_eq!(verdict_with(&source.replace("count > 1", "1"), 0), "fixed");
+}
+
+#[test]
+fn taking_the_io_out_of_a_window_in_a_script_is_no_fix() {
+    let workdir = Workdir::new();
+    let build_with = |step: &str| {
+        let script = format!(
+            "import _thread, os, time\nbegun = ended = 0\ndef step(): {step}\n\
+             def check():\n while begun == ended: time.sleep(0.053)\n os.abort()\n\
+             _thread.start_new_thread(check, ())\n\
+             while True: time.sleep(0.1); begun += 1; step(); ended += 1"
+        );
+        let node = format!("program = '/usr/bin/python3'\nargs = ['-S', '-c', {script:?}]");
+        describe_with_plain_seeds(&workdir, &node);
+        run(&workdir, 0, "build")["build_id"].take()
+    };
+    let before = build_with("os.write(1, b'.')");
+    workdir.write("plan.json", &stall_and_kill("write"));
+    run(&workdir, 1, "replay plan.json");
+    build_with("pass");
+    let verify = format!("verify plan.json --before {}", text(&before));
+    assert_eq!(run(&workdir, 3, &verify)["verdict"], "inconclusive");
 }
 
 #[test]

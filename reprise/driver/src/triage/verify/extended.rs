@@ -89,6 +89,9 @@ impl<'a> ExtendedSearch<'a> {
         if !trials.iter().any(Trial::is_catch) {
             return Ok(());
         }
+        if self.seen.verdict == Verdict::Fixed {
+            self.sweep_stalls()?;
+        }
         let parents = trials.iter().filter(|trial| trial.is_catch()).cycle();
         let stretched =
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
@@ -110,9 +113,6 @@ impl<'a> ExtendedSearch<'a> {
         }
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
-        if self.seen.verdict == Verdict::Fixed {
-            self.sweep_stalls()?;
-        }
         if self.seen.verdict == Verdict::Fixed {
             self.sweep_calls()?;
         }
