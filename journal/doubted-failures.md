@@ -35,6 +35,7 @@ That left a busy program whose files nowhere hold the SDK's name.
 | Search the programs' memory for the name | It misses a program that loads its SDK just before the call. |
 | **Make that long run at a build's first failure with faults** | Chosen. A hunt that passes pays nothing, and one that fails pays less than for its shrinking. The ready-made clients and test commands stay idle in it. |
 
-A description that states its own conditions has said when faults may begin, so it does not pay. For a PostgreSQL that rebuilds an index, the run would have cost about 80 core-seconds, which is more than finding its bug.
+At first a description that states its own conditions did not pay, since it has said when faults may begin. But a compose file's `healthcheck` says no such thing, and a correct program was blamed.
+Now it pays too. For a PostgreSQL that rebuilds an index the run costs about 80 core-seconds, which is more than finding its bug, so a failure that had only `preempt` and `thread_stall` is exempt: any busy machine does that to a set-up.
 
 If the call comes, the failure is `unsupported`, and its summary has the line to add.

@@ -54,8 +54,18 @@ A client that reached an assertion after an error of any other protocol still pr
 | Garble replies in the trial, and see whether the client notices | It shows that a client rejects garbage, and not that it rejects a well-formed error. |
 | **Demand one of the trial's assertions, a `sometimes` if there was one, after a reply that begins like the trial's** | Chosen. Any other proof leaves the run `unsupported`, so a wrong guess blames nobody. |
 
-A place in a reply counts only if the trial saw eight replies for each word there, so values and IDs decide nothing.
-What is left cannot be decided from outside: the errors look like answers, as under TLS, and the client treats both alike.
+### Errors that begin like answers
+
+That compared only three words, or which of four bytes were zero. So `{"result":null,"code":14}`, a binary status and anything under TLS still passed.
+
+| Option | Result |
+|---|---|
+| An `always` proves nothing, since it holds after errors too | Sound for that kind, but it refuses most clients that check a reply and then assert. A `sometimes` may follow any reply too. |
+| Demand a reply that the trial had, byte for byte | Any counter or ID leaves a run undecided. |
+| **Compare the whole reply, where two trial runs with different luck agree** | Chosen. The second run tells a cluster's random ID from a status. It is made only if an assertion is a proof. |
+
+A term that goes from 1 to 2 cannot be told from a status that does. Before an `always` that is a doubt. Before a `sometimes` the client has judged the reply, so only a number of another kind is: otherwise every election would leave an etcd-like run undecided.
+Encrypted replies cannot be decided at all, so such a hunt names `recovery` as untested and does not pass.
 
 ## Keys
 

@@ -153,7 +153,7 @@ impl LongComputation {
 pub const HISTORY_PREFIX: &str = "history: ";
 
 /// The process that has printed a line.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Writer {
     /// The tag of the [spawned](crate::Spawn) command that it is part of.
     pub command: Option<u32>,

@@ -2,7 +2,7 @@
 //! resolved, so that nothing in it refers to the machine on which it was made.
 
 use crate::checks::recovery::Witness;
-use crate::checks::replies::UsualReplies;
+use crate::checks::replies::{SeenReplies, UsualReplies};
 use crate::clients::ReadyMade;
 use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
@@ -109,8 +109,10 @@ pub struct Trial {
     pub witnesses: BTreeSet<Witness>,
     /// The messages of the assertions by which each did so.
     pub proofs: BTreeSet<(Witness, String)>,
-    /// How the clients' late replies began.
+    /// What the clients' late replies looked like.
     pub replies: UsualReplies,
+    #[serde(skip)]
+    pub seen_replies: SeenReplies,
     /// The keys that they wrote.
     #[serde(skip)]
     pub keys: BTreeSet<String>,
@@ -123,8 +125,7 @@ pub struct Trial {
     /// Whether any of them may use an SDK, and whether any called its `setup_complete`.
     pub uses_sdk: bool,
     pub completed_setup: bool,
-    /// Whether it stopped waiting for that call before `ready_within` was up, and nothing else says when
-    /// the system is ready.
+    /// Whether it stopped waiting for that call before `ready_within` was up.
     pub may_miss_set_up: bool,
     /// Whether any took a choice from the tester.
     pub chose: bool,

@@ -256,9 +256,11 @@ fn a_busy_system_is_not_blamed_for_faults_that_strike_before_its_hidden_set_up()
     crate::compile_source(&workdir, "int main() { for (;;) usleep(800); }", &["-w", "-o", "busy"]);
     let file =
         workdir.read("reprise.toml").replace("read_only = {", "read_only = { '/busy' = 'busy',");
-    workdir.write("reprise.toml", &file);
-    let doubted = &run(&workdir, 2, ONE_SEED)["findings"][0];
-    assert!(text(&doubted["summary"]).contains("`setup_complete = true`"), "{doubted}");
+    for own_condition in ["", "warm_up = '100ms'\n"] {
+        workdir.write("reprise.toml", &format!("{own_condition}{file}"));
+        let doubted = &run(&workdir, 2, ONE_SEED)["findings"][0];
+        assert!(text(&doubted["summary"]).contains("`setup_complete = true`"), "{doubted}");
+    }
 
     workdir.write("reprise.toml", &format!("setup_complete = true\n{file}"));
     run(&workdir, 0, ONE_SEED);

@@ -447,11 +447,27 @@ fn a_server_that_only_gives_errors_after_a_fault_is_not_live_without_a_history()
     assert_eq!(replying("+OK", "-LOADING still", 1), "no replies");
     replying("HTTP/1.1 200 OK", "HTTP/1.1 404 Not Found", 0);
     replying("-NOAUTH log in", "-NOAUTH log in", 2);
-    for (before, after) in
-        [("yes", "busy"), ("ok: true", "ok: false"), ("HTTP/1.1 200 OK", "HTTP/1.1 429 Later")]
-    {
+    for (before, after) in [
+        ("yes", "busy"),
+        ("ok: true", "ok: false"),
+        ("HTTP/1.1 200 OK", "HTTP/1.1 429 Later"),
+        ("the result is here", "the result is missing"),
+        ("status 0", "status 5"),
+    ] {
         assert_eq!(replying(before, after, 2), "recovery in doubt");
     }
+}
+
+#[test]
+fn assertions_after_encrypted_replies_prove_no_recovery_but_a_ready_check_does() {
+    let workdir = asking("server", "ask_asserts_success_sometimes");
+    let record = "env.ANSWER = \"\\u0017\\u0003\\u0003secret\"\nenv.REPLY";
+    let file = workdir.read("reprise.toml").replace("env.REPLY", record);
+    workdir.write("reprise.toml", &file);
+    let error = hunt(&workdir, 2)["error"].to_string();
+    assert!(error.contains("encrypted") && error.contains("`ready_check = [...]`"), "{error}");
+    workdir.write("reprise.toml", &file.replace("env.REPLY", "ready_check = ['true']\nenv.REPLY"));
+    hunt(&workdir, 0);
 }
 
 #[test]

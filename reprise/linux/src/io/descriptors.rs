@@ -1,5 +1,6 @@
 //! A process's table of descriptors: opening, closing, duplicating, `fcntl` and `ioctl`.
 
+use super::tcp::Connection;
 use super::{Descriptor, Kind, ObjectId};
 use crate::Stream;
 use crate::errno::{EBADF, EINVAL, EMFILE, ENOTTY, Result};
@@ -170,7 +171,7 @@ impl Running<'_> {
                 if object.socket.is_some_and(|it| it.resets_on_close()) {
                     self.machine().reset_socket(connection.socket);
                 }
-                self.close_connection(connection);
+                self.close_connection(connection.socket);
             }
             Kind::Listener(waiting) => {
                 for connection in waiting {
@@ -250,8 +251,8 @@ impl Running<'_> {
                     Kind::Udp(inbox) => inbox.next_length(),
                     Kind::ReadOnly(file) => file.size().saturating_sub(file.offset) as usize,
                     Kind::File(file) => file.size().saturating_sub(file.offset) as usize,
-                    &mut Kind::Tcp(connection) => {
-                        self.machine().socket_state(connection.socket).unread
+                    &mut Kind::Tcp(Connection { socket, .. }) => {
+                        self.machine().socket_state(socket).unread
                     }
                     _ => 0,
                 };
@@ -259,7 +260,9 @@ impl Running<'_> {
             }
             libc::TIOCOUTQ if self.io.objects[id].socket.is_some() => {
                 let count = match *self.kernel.io.kind(id) {
-                    Kind::Tcp(it) => self.machine().socket_state(it.socket).undelivered,
+                    Kind::Tcp(Connection { socket, .. }) => {
+                        self.machine().socket_state(socket).undelivered
+                    }
                     _ => 0,
                 };
                 self.memory().write(argument, count as i32)?;

@@ -1,87 +1,35 @@
-//! How a reply begins, and whether it is an error of one of a few common protocols.
+//! What a program has read in reply, and whether that is an error of one of a few common protocols.
 //!
 //! An assertion that follows an error proves no recovery, whatever its author meant. Any other reply
 //! proves nothing by itself.
 
-/// So much of a reply's start tells.
-const START_BYTES: usize = 48;
-const WORDS_MAX: usize = 3;
-/// Of a binary reply, so many bytes are likely to be its type, status or length.
-const BINARY_BYTES: usize = 4;
-/// The length of `HTTP/1.1 200 `.
-const STATUS_BYTES: usize = 13;
+use std::sync::Arc;
 
-/// The start of what a connection has read since it last wrote. HTTP's headers are left out.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Reply {
-    start: [u8; START_BYTES],
-    length: u8,
-    /// How many line ends in a row have come among the headers. Two end them.
-    line_ends: u8,
-}
+/// So much of a reply is kept.
+const KEPT_BYTES: usize = 2048;
 
-impl Default for Reply {
-    fn default() -> Reply {
-        Reply { start: [0; START_BYTES], length: 0, line_ends: 0 }
-    }
-}
+/// The start of what a connection has read since it last wrote.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Reply(Arc<[u8]>);
 
 impl Reply {
     /// Adds the next bytes.
     pub fn read(&mut self, bytes: &[u8]) -> Reply {
-        for &byte in bytes {
-            let length = usize::from(self.length);
-            if length == START_BYTES {
-                break;
-            } else if length == STATUS_BYTES && self.line_ends < 2 && self.status().is_some() {
-                self.line_ends = match byte {
-                    b'\n' => self.line_ends + 1,
-                    b'\r' => self.line_ends,
-                    _ => 0,
-                };
-            } else {
-                self.start[length] = byte;
-                self.length += 1;
-            }
+        let kept = &bytes[..bytes.len().min(KEPT_BYTES - self.0.len())];
+        if !kept.is_empty() {
+            self.0 = [&self.0, kept].concat().into();
         }
-        *self
+        self.clone()
     }
 
-    fn bytes(&self) -> &[u8] {
-        &self.start[..self.length.into()]
-    }
-
-    /// Its status and the start of its body, if it is of HTTP.
-    fn status(&self) -> Option<(&[u8], &[u8])> {
-        let (line, body) = self.bytes().split_at_checked(STATUS_BYTES)?;
-        Some((&line.strip_prefix(b"HTTP/")?[4..7], body))
+    /// What is kept of it.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
     /// Whether it is known for an error.
     pub fn is_error(&self) -> bool {
-        is_error(self.bytes())
-    }
-
-    /// Its first few words, without numbers and IDs. Of binary data they say only which bytes are zero.
-    pub fn words(&self) -> Vec<String> {
-        let (status, body) = match self.status() {
-            // A missing item is an answer like any other.
-            Some(([b'2', ..] | b"404", body)) => (Some("HTTP".into()), body),
-            Some((status, body)) => (Some(format!("HTTP{}", status.escape_ascii())), body),
-            None => (None, self.bytes()),
-        };
-        let head = &body[..body.len().min(BINARY_BYTES)];
-        let mut words = Vec::from_iter(status);
-        if head.iter().all(|byte| byte.is_ascii_graphic() || byte.is_ascii_whitespace()) {
-            let text = body.split(|byte| !byte.is_ascii_alphanumeric());
-            let is_word = |word: &&[u8]| word.len() > 1 && word.iter().all(u8::is_ascii_alphabetic);
-            words.extend(
-                text.filter(is_word).take(WORDS_MAX).map(|word| word.escape_ascii().to_string()),
-            );
-        } else {
-            words.push(head.iter().map(|&byte| if byte == 0 { '0' } else { '#' }).collect());
-        }
-        words
+        is_error(&self.0)
     }
 }
 
@@ -122,19 +70,5 @@ fn an_error_is_known_however_it_is_cut_into_reads() {
         for size in [1, 5, 99] {
             assert_eq!([answers(error, size), answers(answer, size)], [0, 1], "{error:?}");
         }
-    }
-}
-
-#[test]
-fn words_leave_out_headers_numbers_and_ids() {
-    for (bytes, words) in [
-        (&b"HTTP/1.1 201 Created\r\nDate: Mon\r\n\r\n1a\r\n{\"ok\":true}"[..], "HTTP ok true"),
-        (b"HTTP/1.1 429 Later\r\n\r\n", "HTTP429"),
-        (b"VALUE k17 9f3a 12\n", "VALUE"),
-        (b"\0\0\x07\x01text", "00##"),
-    ] {
-        let mut reply = Reply::default();
-        bytes.chunks(5).for_each(|piece| _ = reply.read(piece));
-        assert_eq!(reply.words().join(" "), words);
     }
 }

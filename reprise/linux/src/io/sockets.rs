@@ -2,6 +2,7 @@
 
 use super::addresses::Address;
 use super::multicast::{Multicast, is_group, refuse_ipv6_group};
+use super::tcp::Connection;
 use super::udp::Inbox;
 use super::{Buffers, Kind, Last, ObjectId, Transfer};
 use crate::errno::*;
@@ -428,7 +429,7 @@ impl Running<'_> {
     /// Tells the peer of a connection that its listener has gone without accepting it.
     pub(super) fn reset_unaccepted(&mut self, id: ObjectId) {
         match *self.io.kind(id) {
-            Kind::Tcp(connection) => self.machine().reset_socket(connection.socket),
+            Kind::Tcp(Connection { socket, .. }) => self.machine().reset_socket(socket),
             _ => self.reset_peer_of_channel(id),
         }
     }

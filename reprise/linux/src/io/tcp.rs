@@ -14,7 +14,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 /// In nanoseconds.
 const TIME_WAIT: u64 = 60_000_000_000;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Connection {
     pub socket: SocketId,
     /// Linux reports a connection's error once. After that it reads as ended.
@@ -76,7 +76,7 @@ impl Kernel {
     /// The connections that hold a port, whether they are open or in TIME_WAIT.
     pub(super) fn port_holders(&self) -> impl Iterator<Item = &Socket> {
         let objects = self.io.objects.iter().map(|(_, object)| object);
-        let open = objects.filter(|it| matches!(it.kind, Kind::Tcp(it) if it.holds_port));
+        let open = objects.filter(|it| matches!(&it.kind, Kind::Tcp(it) if it.holds_port));
         let waiting =
             self.io.time_waits.values().filter(|wait| self.clock.monotonic < wait.ends_at);
         open.filter_map(|it| it.socket.as_deref()).chain(waiting.map(|wait| &wait.socket))
@@ -228,8 +228,8 @@ impl Running<'_> {
             return Ok(0);
         }
         // The socket can be connected again.
-        let (error, failed) = (self.take_socket_error(id), *self.connection(id));
-        self.close_connection(failed);
+        let error = self.take_socket_error(id);
+        self.close_connection(socket);
         *self.io.kind(id) = Kind::Unconnected;
         self.socket_at(id).end_use(Use::Connecting);
         fail(error.unwrap_or(Errno(libc::ECONNABORTED)))
@@ -386,9 +386,9 @@ impl Running<'_> {
         }
     }
 
-    pub(super) fn close_connection(&mut self, connection: Connection) {
-        self.io.connections.remove(&connection.socket);
-        self.machine().close_socket(connection.socket);
+    pub(super) fn close_connection(&mut self, socket: SocketId) {
+        self.io.connections.remove(&socket);
+        self.machine().close_socket(socket);
     }
 
     /// Ends every connection that a listener has taken, as if its client had gone away.

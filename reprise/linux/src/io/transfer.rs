@@ -258,10 +258,10 @@ impl Running<'_> {
         let is_remote = self.machine_at(from.ip()) != Some(self.node);
         if is_remote || command.is_some() {
             let session = self.process().session;
-            self.io.latest_replies.insert(session, reply);
+            self.io.latest_replies.insert(session, reply.clone());
         }
         if let Some(crate::Spawn { tag, .. }) = command {
-            self.host.emit(&crate::Report::CommandReceived { tag, reply });
+            self.host.emit(&crate::Report::CommandReceived { tag, reply: reply.clone() });
         }
         if is_remote && self.clock.monotonic >= self.io.next_report_of_input {
             self.io.next_report_of_input = self.clock.monotonic + INTERVAL;
@@ -273,7 +273,7 @@ impl Running<'_> {
     pub fn writer(&self) -> crate::Writer {
         crate::Writer {
             command: self.own_spawn().map(|spawn| spawn.tag),
-            reply: self.io.latest_replies.get(&self.process().session).copied(),
+            reply: self.io.latest_replies.get(&self.process().session).cloned(),
         }
     }
 

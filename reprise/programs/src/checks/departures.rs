@@ -7,11 +7,13 @@
 use super::liveness::LIVENESS;
 use crate::loaded::loaded;
 use reprise::{Inspector, NodeId, Span, Violation};
-use reprise_plan::Departure;
+use reprise_plan::{Departure, FaultKind};
 
 const PATHS_MAX: usize = 8;
 /// How runtimes say that something is missing, in lower case and without spaces.
 const ABSENCES: [&str; 5] = ["nosuchfile", "notfound", "noclassdeffound", "cannotfind", "enoent"];
+/// Any busy machine does these to threads, so a set-up must stand them too.
+const ORDINARY_SCHEDULING: [FaultKind; 2] = [FaultKind::Preempt, FaultKind::ThreadStall];
 
 #[derive(Default)]
 pub struct Departures {
@@ -78,8 +80,10 @@ impl Departures {
         if !violation.kind().is_bug() || !world.reports(&violation.property) {
             return violation;
         }
+        let faults = world.fired_faults();
+        let mut effective = faults.iter().filter(|fault| fault.last_effect.is_some());
         self.may_precede_set_up = loaded().description.trial.may_miss_set_up
-            && world.fired_faults().iter().any(|fault| fault.last_effect.is_some());
+            && effective.any(|fault| !ORDINARY_SCHEDULING.contains(&fault.action.kind()));
         // A stuck call is dated by its start, although the run went on waiting for its end.
         let shown_at = violation.at.filter(|_| violation.property != LIVENESS.0);
         let came_first = |(at, _): &(Span, Departure)| shown_at.is_none_or(|shown| *at <= shown);

@@ -5,11 +5,13 @@
 //! give such proof, and every later run asks those for it.
 //!
 //! A program may reach an assertion after an error too. So a proof must be like the trial's, in its
-//! assertion and in its reply. Any other is doubtful, and leaves the run undecided.
+//! assertion and in its reply. Any other is doubtful, and leaves the run undecided. If the replies
+//! are encrypted, nothing can be compared, and the hunt cannot pass.
 
 use super::assertions::Assertion;
 use super::exits::is_client;
 use super::liveness::{LIVENESS, NO_REPLIES};
+use super::replies::Likeness;
 use crate::composer;
 use crate::finally;
 use crate::loaded::loaded;
@@ -22,6 +24,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// A program that takes longer to give its proof without faults is no witness.
 pub const PROOF_WITHIN: Span = Span::secs(30);
+
+/// What `may_not_reach` calls a recovery that nothing proves.
+const RECOVERY: &str = "recovery";
 
 /// Something that can prove that the system serves.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -62,6 +67,8 @@ impl Requests {
 pub struct Proofs {
     /// When each witness last gave one.
     given: BTreeMap<Witness, Span>,
+    /// When each last gave one whose reply could be compared with the trial's.
+    compared: BTreeMap<Witness, Span>,
     /// When each last gave a doubtful one, and what is wrong with that.
     doubtful: BTreeMap<Witness, (Span, String)>,
     /// In a trial, when each last met each assertion, by whether that is a `sometimes` and its message.
@@ -83,11 +90,20 @@ pub fn lack_of_witnesses() -> UnusedInput {
     let reason = "replies may be errors, so nothing proves it; give a node a `ready_check = [...]` \
                   that makes a request, or have a client print a history, or reach an assertion \
                   after a reply each time that it starts";
-    UnusedInput::new("recovery", reason)
+    UnusedInput::new(RECOVERY, reason)
+}
+
+/// What a hunt says if its only proofs follow replies in which errors would not stand out.
+pub fn unreadable_replies() -> UnusedInput {
+    let reason = "replies are encrypted or have no fixed part, so an assertion may follow an error \
+                  unnoticed; give a node a `ready_check = [...]` that makes a request, or have a \
+                  client print a history";
+    UnusedInput::new(RECOVERY, reason)
 }
 
 impl Proofs {
     pub fn note(&mut self, witness: Witness, now: Span) {
+        self.compared.insert(witness.clone(), now);
         self.given.insert(witness, now);
     }
 
@@ -96,26 +112,32 @@ impl Proofs {
         &mut self,
         witness: Witness,
         assertion: &Assertion,
-        reply: Reply,
+        reply: &Reply,
         now: Span,
     ) {
-        let (trial, message, words) =
-            (&loaded().description.trial, &assertion.message, reply.words());
-        let flaw = if trial::note(|trial| trial.replies.learn(&words)).is_some() {
+        let (trial, message) = (&loaded().description.trial, &assertion.message);
+        let flaw = if trial::note(|trial| trial.seen_replies.add(reply)).is_some() {
             let met = self.met.entry(witness.clone()).or_default();
             met.insert((assertion.is_sometimes(), message.clone()), now);
-            None
+            return self.note(witness, now);
         } else if !trial.proofs.contains(&(witness.clone(), message.clone())) {
-            Some(format!("reached `{message}`, but not the assertions that it reaches"))
-        } else if !trial.replies.include(&words) {
-            Some(format!("got replies with the words `{}`, unlike any", words.join(" ")))
+            format!("reached `{message}`, but not the assertions that it reaches")
         } else {
-            None
+            match trial.replies.compare(reply, assertion.is_sometimes()) {
+                Likeness::Familiar => return self.note(witness, now),
+                Likeness::Unreadable => {
+                    self.given.insert(witness, now);
+                    return;
+                }
+                Likeness::Unfamiliar(part) => format!("got replies with {part}, unlike any"),
+            }
         };
-        match flaw {
-            Some(flaw) => _ = self.doubtful.insert(witness, (now, flaw)),
-            None => self.note(witness, now),
-        }
+        self.doubtful.insert(witness, (now, flaw));
+    }
+
+    /// Whether all of a witness's proofs since some time followed replies that tell nothing.
+    pub fn is_unreadable(&self, witness: &Witness, since: Span) -> bool {
+        self.given.get(witness) >= Some(&since) && self.compared.get(witness) < Some(&since)
     }
 
     /// Whether a witness has given proof since some time. A trial run learns from that.

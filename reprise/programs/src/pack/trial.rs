@@ -10,11 +10,11 @@ use super::installed::Installed;
 use super::survey::{Sought, Survey};
 use crate::bundle::Bundle;
 use crate::checks::assertions::{Assertion, announced_language, completes_setup};
+use crate::checks::replies::UsualReplies;
 use crate::checks::{keys, liveness};
 use crate::composer;
 use crate::description::{Description, Machine, Trial};
 use crate::loaded::{self, loaded};
-use crate::readiness::stated_conditions;
 use crate::system::Programs;
 use reprise::registers::LINEARIZABILITY;
 use reprise::{Inspector, NodeId, Profile, Span};
@@ -120,7 +120,7 @@ pub fn wait_for_set_up(world: &dyn Inspector, is_all_tested: bool) -> Option<Spa
         let may_yet_call =
             !trial.completed_setup && description.setup_complete.is_none() && left > Span::ZERO;
         let waits = may_yet_call && (trial.uses_sdk || has_sought_sdk() || may_hide_it(trial));
-        trial.may_miss_set_up = may_yet_call && !waits && stated_conditions(description).is_empty();
+        trial.may_miss_set_up = may_yet_call && !waits;
         waits.then(|| left.min(since_boot))
     })?
 }
@@ -192,7 +192,7 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
         let mut first_runs = outcomes.take(schedules as usize);
         let verdict = first_runs.try_for_each(|it| it.map_err(PackError::invalid).and_then(judge));
         crate::exit_status(verdict.map(|()| {
-            learn_families(|| outcomes.for_each(drop));
+            learn_what_is_fixed(|| outcomes.for_each(drop));
             print_seen()
         }))
     })
@@ -200,18 +200,27 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
     .map_err(PackError::invalid)
 }
 
-/// Tells the names in keys from random IDs, by further runs of which nothing else is kept.
-fn learn_families(run_with_other_luck: impl FnOnce()) {
+/// Tells the fixed parts of keys and replies from random IDs, by further runs of which nothing else
+/// is kept.
+fn learn_what_is_fixed(run_with_other_luck: impl FnOnce()) {
     let mut first = note(|trial| trial.clone()).expect("this is a trial");
-    let mut other_keys = first.keys.clone();
-    if keys::may_differ(&first.keys) {
-        note(|trial| trial.keys.clear());
+    let (mut other_keys, mut other_replies) = (first.keys.clone(), first.seen_replies.clone());
+    if keys::may_differ(&first.keys) || !first.proofs.is_empty() {
+        note(|trial| (trial.keys, trial.seen_replies) = Default::default());
         run_with_other_luck();
-        let written = note(|trial| std::mem::take(&mut trial.keys));
-        // A run that fails has no keys to show, and then every word must count as a name.
-        other_keys = written.filter(|keys| !keys.is_empty()).unwrap_or(other_keys);
+        let other = note(std::mem::take).expect("this is a trial");
+        // A run that fails has nothing to show, and then every word must count as fixed.
+        if !other.keys.is_empty() {
+            other_keys = other.keys;
+        }
+        if !other.seen_replies.is_empty() {
+            other_replies = other.seen_replies;
+        }
     }
     keys::note_families(&mut first, &other_keys);
+    if !first.proofs.is_empty() {
+        first.replies = UsualReplies::learn([&first.seen_replies, &other_replies]);
+    }
     note(|trial| *trial = first);
 }
 

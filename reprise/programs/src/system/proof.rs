@@ -19,7 +19,7 @@ impl Programs {
         &mut self,
         now: Span,
         node: NodeId,
-        writer: Writer,
+        writer: &Writer,
         assertion: &Assertion,
     ) {
         let commands = &loaded().description.test_commands;
@@ -38,15 +38,17 @@ impl Programs {
         let is_by_chance = trial::is_running()
             && matches!(witness, Witness::Client(_))
             && !self.pending.borrow().requests.has_restarted(node);
-        if let Some(reply) = writer.reply.filter(|reply| !reply.is_error() && !is_by_chance) {
+        if let Some(reply) =
+            writer.reply.as_ref().filter(|reply| !reply.is_error() && !is_by_chance)
+        {
             self.proofs.note_assertion(witness, assertion, reply, now);
         }
     }
 
     /// A trial learns what a client's replies look like, once the system's start is long past.
-    pub(super) fn note_reply(&self, now: Span, reply: Reply) {
+    pub(super) fn note_reply(&self, now: Span, reply: &Reply) {
         if now >= self.liveness.calm_at {
-            trial::note(|trial| trial.replies.learn(&reply.words()));
+            trial::note(|trial| trial.seen_replies.add_sample(reply));
         }
     }
 
@@ -98,12 +100,17 @@ impl Programs {
         witnesses
     }
 
+    /// Whether nothing but assertions can show this run's recovery, and the user wants it shown.
+    fn rests_on_assertions(&self, witnesses: &[Witness]) -> bool {
+        !self.has_verdict()
+            && !witnesses.iter().any(|witness| matches!(witness, Witness::ReadyCheck(_)))
+            && !recovery::lack_of_witnesses().is_among(&loaded().description.may_not_reach)
+    }
+
     fn silent_witnesses(&self, world: &dyn Inspector) -> Vec<Witness> {
         let mut witnesses = self.witnesses(world);
         let since = self.liveness.first_deadline;
-        let doubts_do_not_matter = self.has_verdict()
-            || witnesses.iter().any(|witness| matches!(witness, Witness::ReadyCheck(_)))
-            || recovery::lack_of_witnesses().is_among(&loaded().description.may_not_reach);
+        let doubts_do_not_matter = !self.rests_on_assertions(&witnesses);
         witnesses.retain(|witness| {
             let is_excused = doubts_do_not_matter && self.proofs.doubt(witness, since).is_some();
             !self.proofs.has(witness, since) && !is_excused
@@ -156,6 +163,12 @@ impl Programs {
         });
         if let Some(lack) = lacks.min_by_key(|lack| !lack.kind().is_bug()) {
             return Err(lack);
+        }
+        let witnesses = self.witnesses(world);
+        if self.rests_on_assertions(&witnesses)
+            && witnesses.iter().any(|witness| self.proofs.is_unreadable(witness, since))
+        {
+            self.coverage.extend([recovery::unreadable_replies().statistic()]);
         }
         let description = &loaded().description;
         let trial = &description.trial;

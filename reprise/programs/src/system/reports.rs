@@ -52,7 +52,7 @@ impl Programs {
                     && let Ok(assertion) = Assertion::parse(text)
                     && assertion.is_met()
                 {
-                    self.note_met_assertion(world.now(), node, *writer, &assertion);
+                    self.note_met_assertion(world.now(), node, writer, &assertion);
                 }
                 Ok(())
             }
@@ -145,12 +145,12 @@ impl Programs {
                 }
                 Some(Report::Line {
                     stream: Stream::Sdk, text, is_whole, process, writer, ..
-                }) => self.read_assertion(world, node, (*process, *writer), text, *is_whole),
+                }) => self.read_assertion(world, node, (*process, writer), text, *is_whole),
                 Some(Report::Line { text, is_whole, process, writer, .. })
                     if assertions::is_record(text) =>
                 {
                     self.readiness.read_line(node, text);
-                    self.read_assertion(world, node, (*process, *writer), text, *is_whole)
+                    self.read_assertion(world, node, (*process, writer), text, *is_whole)
                 }
                 Some(Report::Line { text, process, origin, .. }) => {
                     trial::note(|trial| trial.log.add(node, text));
@@ -180,14 +180,14 @@ impl Programs {
                     self.defer(self.exits.node_exit(world, node, code));
                     Ok(())
                 }
-                Some(&Report::CommandReceived { tag, reply }) => {
-                    if ![GUEST, STATUS, READY_CHECK, VISIT].contains(&tag) {
+                Some(Report::CommandReceived { tag, reply }) => {
+                    if ![GUEST, STATUS, READY_CHECK, VISIT].contains(tag) {
                         self.liveness.note_input_of_command(world.now());
                         self.note_reply(world.now(), reply);
                     }
                     Ok(())
                 }
-                Some(&Report::Received(reply)) => {
+                Some(Report::Received(reply)) => {
                     if is_client(node) {
                         self.note_reply(world.now(), reply);
                     }
@@ -240,7 +240,7 @@ impl Programs {
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
-        (process, writer): (Option<u32>, Writer),
+        (process, writer): (Option<u32>, &Writer),
         text: &str,
         is_whole: bool,
     ) -> Result<(), Violation> {
