@@ -55,6 +55,8 @@ pub struct Details {
     pub mode: ReadMode,
     /// Whether it was sent in parts, between `MULTI` and `EXEC`.
     pub is_transaction: bool,
+    /// Whether its client hung up on it by choice, and not because it had waited too long.
+    pub is_cancelled: bool,
     pub called: EventTime,
     pub ended: Option<EventTime>,
     /// Where the store says that it took effect.
@@ -184,6 +186,13 @@ impl Record {
         self.details.push(details);
         self.count_command(conn, Some(op));
         op
+    }
+
+    /// A client is about to leave a connection by choice, with so many of its commands answered.
+    pub fn note_cancelled(&mut self, conn: ConnId, answered: usize) {
+        for op in self.commands[conn.0 as usize][answered..].iter().flatten() {
+            self.details[op.0 as usize].is_cancelled = true;
+        }
     }
 
     pub fn end(&mut self, op: OpId, outcome: Outcome<Reply>, moment: EventTime) {

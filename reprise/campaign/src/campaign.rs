@@ -299,8 +299,15 @@ impl Goal {
         (self.mode != Mode::Blind && !self.isolated).then_some(name)
     }
 
-    /// Whether a search that has used this much must stop. Rechecks are no part of either figure, or
-    /// a long list of earlier findings could leave a short hunt with no seeds.
+    /// The part of a campaign's CPU time that counts against its budget, given what went on earlier
+    /// findings and known bugs. They take half of the budget at most, or a long list of them could leave
+    /// a hunt with no search. In a gate they take none, since its total budget covers them.
+    pub fn charged(&self, cpu: Duration, recheck_cpu: Duration) -> Duration {
+        let half = self.budget.filter(|_| self.base.is_none()).unwrap_or_default() / 2;
+        cpu.saturating_sub(recheck_cpu.saturating_sub(half))
+    }
+
+    /// Whether a search must stop that is [charged](Goal::charged) with so much, and has had so long.
     pub fn is_spent(&self, cpu: Duration, elapsed: Duration) -> bool {
         self.budget.is_some_and(|budget| cpu >= budget)
             || self.time_limit.is_some_and(|limit| elapsed >= limit)

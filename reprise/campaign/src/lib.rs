@@ -36,7 +36,7 @@ pub use excuse::Excuse;
 pub use finding::{Declaration, EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};
 pub use gaps::{Gap, GapExample, Gaps};
 pub use grouping::{Grouping, Notice};
-pub use hunt::{Progress, Resources, hunt, list_failures};
+pub use hunt::{Progress, Resources, hunt, list_failures, total_cpu};
 pub use ignoring::plain_type;
 pub use lock::Lock;
 pub use range::{RangeError, SeedRange};

@@ -36,7 +36,7 @@ pub struct Totals {
     /// The reference seeds that a failure ended before their final checks.
     #[serde(default)]
     pub seeds_cut_short: u64,
-    /// Those of them that did run to their end, but ignored a violation of linearizability.
+    /// Those of them that did run to their end, but ignored a violation that may hide another.
     #[serde(default)]
     pub seeds_unchecked: u64,
     /// For each ignored symptom, as `property: symptom`, the reference seeds that showed it but are on
@@ -58,7 +58,7 @@ pub struct Totals {
     pub shrink_cpu: Duration,
     /// Real time spent.
     pub elapsed: Duration,
-    /// The part of the CPU time that went on rechecks.
+    /// The part of the CPU time that went on earlier findings, known bugs and comparisons.
     #[serde(default)]
     pub recheck_cpu: Duration,
     /// The part of the real time that passed before the last recheck was done.

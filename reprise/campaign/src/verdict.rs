@@ -278,7 +278,7 @@ impl WorkDone<'_> {
     /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names
     /// the runs, if nearly all of one kind ended so. Short runs cannot stand in for reference seeds,
     /// since they may be over before the failure is due. They can for a seed that only ignored a violation
-    /// of linearizability, since a short hunt has so few seeds that all may have done so by chance.
+    /// which may hide another, since a short hunt has so few seeds that all may have done so by chance.
     fn ended_by_ignored_failures(&self) -> Option<String> {
         let Totals { seeds_cut_short, seeds_unchecked, seeds_checked, guided, .. } = *self.totals;
         let all_runs = seeds_checked.saturating_add(guided.runs);

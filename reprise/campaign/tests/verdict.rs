@@ -60,6 +60,33 @@ fn a_campaign_does_not_pass_with_no_run_or_with_work_left_undone() {
     }
 }
 
+/// Each pair is the runs that were not checked to their end, and all of that kind. `stopped_seeds` of
+/// those seeds did not even run to their end.
+fn shortfall_of(seeds: [u64; 2], stopped_seeds: u64, short_runs: [u64; 2]) -> Option<String> {
+    let goal = Goal { runs: Some(1), ..Goal::new("0..1000".parse().unwrap()) };
+    let mut report = report(goal, 1, vec![], vec![]);
+    let totals = &mut report.totals;
+    [totals.seeds_cut_short, totals.seeds_checked] = seeds;
+    totals.seeds_unchecked = seeds[0] - stopped_seeds;
+    [totals.guided.cut_short, totals.guided.runs] = short_runs;
+    let shortfall = report.shortfall()?;
+    Some(shortfall.split_once("kept ").unwrap().1.split_once(" from").unwrap().0.into())
+}
+
+#[test]
+fn short_runs_stand_in_only_for_seeds_that_ran_to_their_end() {
+    assert_eq!(shortfall_of([2, 2], 0, [0, 200]), None);
+    assert_eq!(shortfall_of([2, 2], 2, [0, 200]).unwrap(), "2 of 2 seeds");
+    assert_eq!(shortfall_of([0, 20], 0, [19, 20]).unwrap(), "19 of 20 short runs");
+}
+
+#[test]
+fn a_tenth_of_all_runs_must_be_checked_to_their_end() {
+    assert_eq!(shortfall_of([90, 90], 0, [0, 10]), None);
+    assert_eq!(shortfall_of([91, 91], 0, [0, 10]).unwrap(), "91 of 101 runs");
+    assert_eq!(shortfall_of([5, 5], 0, [0, 0]).unwrap(), "5 of 5 runs");
+}
+
 /// A finding with this symptom, and its one seed.
 fn finding(symptom: &str) -> Value {
     let failure = Failure::from(Violation::new("safety", symptom, ""));

@@ -8,13 +8,10 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
-    Allowance, FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError,
-    analyse,
+    FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError, analyse,
 };
 use reprise_plan::{DeclaredBug, Plan};
 use std::collections::BTreeMap;
-use std::sync::Arc;
-use std::time::Duration;
 
 /// Those of the findings whose bugs this build has. The symptom of any other would be another bug,
 /// and must not be ignored. It is settled here, since a farm does not know this state directory.
@@ -69,10 +66,8 @@ pub fn ignored_findings(
 }
 
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
-/// Returns the CPU time of those runs.
-pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<Duration> {
-    let allowance = Arc::new(Allowance::default());
-    let oracle = jobs.oracle(build)?.within(allowance.clone());
+pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
+    let oracle = jobs.oracle(build)?;
     let mut present = Vec::new();
     for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
         let mut declare = |symptom: &str, not_reproduced| {
@@ -96,7 +91,7 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<D
         }
     }
     goal.ignore_too(present);
-    Ok(allowance.used().1)
+    Ok(())
 }
 
 /// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.

@@ -7,7 +7,7 @@
 use petgraph::algo::kosaraju_scc;
 use petgraph::graph::{DiGraph, EdgeIndex, NodeIndex};
 use petgraph::visit::EdgeRef;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 
@@ -78,6 +78,26 @@ impl<Label: Copy> Graph<Label> {
             nodes.iter().for_each(|node| groups[node.index()] = Some(number));
         }
         move |one, other| groups[one].is_some() && groups[one] == groups[other]
+    }
+
+    /// Each hop that lies on a cycle, with the label of its first edge.
+    pub fn hops_on_cycles(&self) -> impl Iterator<Item = (usize, usize, Label)> {
+        let on_one_cycle = self.on_one_cycle();
+        self.0.edge_references().flat_map(move |first| {
+            let (from, mut hops) = (first.source(), Vec::new());
+            let Some(label) = first.weight().filter(|_| !self.0[from]) else { return hops };
+            let (mut waiting, mut reached) = (vec![first.target()], FxHashSet::default());
+            while let Some(node) = waiting.pop() {
+                if node == from || !on_one_cycle(from.index(), node.index()) {
+                    continue;
+                } else if !self.0[node] {
+                    hops.push((from.index(), node.index(), label));
+                } else if reached.insert(node) {
+                    waiting.extend(self.0.neighbors(node));
+                }
+            }
+            hops
+        })
     }
 
     /// Finds a cycle if there is any. It has the fewest hops, unless the search for that is long.

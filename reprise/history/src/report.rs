@@ -81,23 +81,27 @@ impl History {
     }
 
     /// One of each other kind of anomaly that breaks the same property as one in a [`Report`]. Each
-    /// takes another check, which sets aside what showed the earlier ones.
-    pub fn anomalies_behind<'a>(
-        &'a self,
-        first: &Anomaly,
-        faults: &Faults,
-    ) -> impl Iterator<Item = Anomaly> + use<'a> {
+    /// takes another check, which looks past the earlier ones. The property is unchecked if they
+    /// may hide more.
+    pub fn anomalies_behind(&self, first: &Anomaly, faults: &Faults) -> Report {
         let (mut run, property) = (Run::new(self, faults), first.property);
+        let check = CHECKS.into_iter().find(|((name, _), _)| *name == property);
+        let mut report = Report::default();
         run.past.push(first.name);
-        std::iter::from_fn(move || {
-            let (_, check) = CHECKS.into_iter().find(|((name, _), _)| *name == property)?;
-            let Err(Failure::Broken(next)) = check(&run, &self.promises, &mut 0)? else {
-                return None;
-            };
-            assert!(run.seeks(next.name), "a check looks past what it has shown");
-            run.past.push(next.name);
-            Some(Anomaly { property, ..*next })
-        })
+        loop {
+            match check.and_then(|(_, check)| check(&run, &self.promises, &mut 0)?.err()) {
+                Some(Failure::Broken(next)) => {
+                    assert!(run.seeks(next.name), "a check looks past what it has shown");
+                    run.past.push(next.name);
+                    report.anomalies.push(Anomaly { property, ..*next });
+                }
+                Some(Failure::Unchecked(reason)) => {
+                    report.unchecked.push(Unchecked { property, reason });
+                    return report;
+                }
+                None => return report,
+            }
+        }
     }
 
     fn linearizable_calls(&self) -> impl Iterator<Item = &Call> {

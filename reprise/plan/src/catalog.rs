@@ -79,9 +79,10 @@ impl Catalog {
     pub const WITHHELD: &str = "withheld: ";
     /// One in which a check let something pass, for that reason.
     pub const EXCUSED: &str = "excused: ";
-    /// The whole name for a run that came to its end, but ignored a violation of linearizability.
+    /// The whole name for a run that came to its end, but whose history may have a violation behind an
+    /// ignored one.
     pub const UNCHECKED_HISTORY: &str =
-        "excused: other violations of linearizability, which an ignored one may hide";
+        "excused: other violations in the history, which an ignored one may hide";
 
     /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {

@@ -24,7 +24,7 @@ pub struct Outcome {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub also_ignored: Vec<IgnoredSymptom>,
     /// Whether it ended before its final checks, at a violation that may be an ignored one. Or else it
-    /// ignored a violation of linearizability, after which that check proves nothing.
+    /// ignored a violation in its history that may hide another.
     #[serde(default, skip_serializing_if = "crate::fault::is_default")]
     pub cut_short: bool,
     /// The assertions that held in it, and the properties and terms that its kit checked. A build of an

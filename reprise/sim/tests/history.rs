@@ -144,3 +144,62 @@ fn an_assertion_does_not_stand_in_for_another_with_its_name() {
     let terms = Vec::from_iter(checks.iter().filter_map(|it| it.strip_prefix("store.is_early: ")));
     assert_eq!(terms, ["node.0 < 2", "node.0 < 2 (in 2 places)"]);
 }
+
+/// A system that only records these lines, under a promise of serializable transactions.
+struct Scripted<const SCRIPT: usize>(Recorder);
+
+const SCRIPTS: [&str; 2] = [
+    "1 txn append x 1 append y 1; 2 txn read x read y; 2 ok nil 1; 1 ok",
+    "1 txn append x 1 append x 2; 2 txn read x; 2 ok 1; 1 ok; 2 txn read x; 2 ok 1,2",
+];
+
+fn serializable() -> Promises {
+    Promises { transactions: Some(history::Isolation::Serializable), ..Promises::default() }
+}
+
+impl<const SCRIPT: usize> System for Scripted<SCRIPT> {
+    type Node = Store<true>;
+
+    fn spec() -> Spec {
+        static PROPERTIES: LazyLock<Vec<history::Property>> =
+            LazyLock::new(|| serializable().properties());
+        Spec { properties: &PROPERTIES, ..Sets::<true>::spec() }
+    }
+
+    fn new(setup: &Setup<'_>) -> Result<Self, PlanError> {
+        Recorder::new(setup, serializable()).map(Scripted)
+    }
+
+    fn booter(&self) -> impl Fn(NodeId, &mut dyn Host) -> Option<Self::Node> + 'static {
+        |_, host| {
+            Some(Store { file: host.disk().open_or_create("set").ok()?, inbox: Inbox::default() })
+        }
+    }
+
+    fn drive(&mut self, _: &mut dyn Clients, _: ClientEvent) -> Result<(), Violation> {
+        Ok(())
+    }
+
+    fn finish(&mut self, world: &dyn Inspector) -> Result<(), Violation> {
+        for line in SCRIPTS[SCRIPT].split("; ") {
+            self.0.record(world, "c", NodeId(0), line)?;
+        }
+        self.0.finish(world)
+    }
+}
+
+#[test]
+fn a_run_is_not_checked_to_its_end_if_an_ignored_anomaly_may_hide_another() {
+    fn is_cut_short<S: System>() -> bool {
+        let mut plan = expand::<S>(&Profile::reference::<S>(), Seed(0));
+        plan.faults.clear();
+        let Violation { property, symptom, .. } =
+            run::<S>(&plan, &mut ()).unwrap().violation.unwrap();
+        plan.report.ignore.push(reprise_plan::IgnoredSymptom { property, symptom });
+        let outcome = run::<S>(&plan, &mut ()).unwrap();
+        assert!(outcome.violation.is_none() && outcome.ignored.is_some());
+        outcome.cut_short
+    }
+    assert!(!is_cut_short::<Scripted<0>>());
+    assert!(is_cut_short::<Scripted<1>>());
+}

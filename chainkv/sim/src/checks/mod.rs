@@ -305,9 +305,7 @@ impl Checks {
     }
 
     pub fn service(&self, record: &Record, workload: &Workload) -> Option<Service> {
-        let reads_late = |client| {
-            workload.connections.reads_late(client) || workload.connections.is_impatient(client)
-        };
+        let reads_late = |client| workload.connections.reads_late(client);
         self.has_low_latency.then(|| self.service.service(record, reads_late))
     }
 

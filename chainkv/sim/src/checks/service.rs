@@ -70,13 +70,15 @@ impl ServiceRecord {
         self.excused.0.insert(0, Window { from: now, until: now });
     }
 
-    /// A lease may be refused for a clock's sake, and a client that does not read delays itself.
+    /// A lease may be refused for a clock's sake, and a client that does not read delays itself. A command
+    /// whose client left within moments was given no time to succeed.
     pub fn service(&self, record: &Record, reads_late: impl Fn(u32) -> bool) -> Service {
         let operation = |op| {
             let details = record.details(op);
             let is_promised = details.client < FIRST_OWN_CLIENT
                 && details.mode != ReadMode::Lease
-                && !reads_late(details.client);
+                && !reads_late(details.client)
+                && !details.is_cancelled;
             is_promised.then(|| Operation {
                 kind: if record.history.input(op).is_read() { "reads" } else { "writes" },
                 node: Some(details.node),

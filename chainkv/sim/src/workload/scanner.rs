@@ -127,6 +127,7 @@ impl Scanner {
             node: self.node,
             mode: ReadMode::Auto,
             is_transaction: false,
+            is_cancelled: false,
             called: EventTime::of(clients),
             ended: None,
             hint: None,

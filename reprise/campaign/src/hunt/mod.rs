@@ -365,7 +365,8 @@ impl CpuMeter {
     }
 }
 
-fn total_cpu() -> Duration {
+/// The CPU time of this process, and of its children that have ended.
+pub fn total_cpu() -> Duration {
     cpu(UsageWho::RUSAGE_SELF) + cpu(UsageWho::RUSAGE_CHILDREN)
 }
 

@@ -63,11 +63,11 @@ impl Search {
 
     /// Whether the goal allows no more searching.
     pub fn at_limit(&self) -> bool {
-        let Totals { seeds_checked, shrink_cpu, guided, .. } = self.totals;
+        let Totals { seeds_checked, shrink_cpu, recheck_cpu, guided, .. } = self.totals;
         let (cpu, elapsed) = self.used();
         // Seeds in flight count against the budget already. On many cores they can be much of it.
-        let each = cpu.saturating_sub(shrink_cpu + guided.cpu).div_f64(seeds_checked.max(1) as f64);
-        let each = if seeds_checked == 0 { Duration::ZERO } else { each };
+        let of_seeds = self.totals.cpu.saturating_sub(shrink_cpu + recheck_cpu + guided.cpu);
+        let each = of_seeds.checked_div(seeds_checked as u32).unwrap_or_default();
         // However small its limit, a hunt makes a run.
         let has_begun = self.runs_begun() > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
@@ -105,7 +105,7 @@ impl Search {
     /// The CPU time and the real time that count against the limits.
     fn used(&self) -> (Duration, Duration) {
         let Totals { cpu, elapsed, recheck_cpu, recheck_elapsed, .. } = self.totals;
-        (cpu.saturating_sub(recheck_cpu), elapsed.saturating_sub(recheck_elapsed))
+        (self.goal.charged(cpu, recheck_cpu), elapsed.saturating_sub(recheck_elapsed))
     }
 
     /// How near the nearest limit is, from 0 to 1.
@@ -164,13 +164,25 @@ mod tests {
     }
 
     #[test]
-    fn rechecks_spend_neither_limit_and_no_limit_prevents_the_first_seed() {
+    fn rechecks_use_up_neither_limit_and_no_limit_prevents_the_first_seed() {
         let (limit, long) = (Some(Duration::from_secs(1)), Duration::from_secs(9));
         let goal = Goal { budget: limit, time_limit: limit, ..goal("0..3") };
         let spent = Totals { cpu: long, elapsed: long, ..Totals::default() };
         assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &spent)), [0]);
         let rechecked = Totals { recheck_cpu: long, recheck_elapsed: long, ..spent };
         assert_eq!(drain(&mut Search::new(&goal, &RangeSet::new(), &rechecked)), [0, 1, 2]);
+    }
+
+    #[test]
+    fn rechecks_count_against_the_budget_until_they_have_had_half() {
+        let goal = Goal { budget: Some(Duration::from_secs(10)), ..goal("0..100") };
+        let is_spent = |rechecks, search| {
+            let [recheck_cpu, cpu] = [rechecks, rechecks + search].map(Duration::from_secs);
+            let totals = Totals { cpu, recheck_cpu, seeds_checked: 1, ..Totals::default() };
+            Search::new(&goal, &RangeSet::new(), &totals).at_limit()
+        };
+        assert!(is_spent(3, 7) && !is_spent(3, 6));
+        assert!(is_spent(60, 5) && !is_spent(60, 4));
     }
 
     #[test]

@@ -180,7 +180,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         !args.follow || !Source::branch_of(&source).is_empty(),
         "--follow needs a build of a branch: commit and push all changes, or give --branch and --commit"
     );
-    let (goal, build, catalog, declarations_cpu) = prepare(cx, args)?;
+    let (goal, build, catalog, preparing) = prepare(cx, args)?;
     // The working tree may have changed while it was compiled.
     let brief = |it: &Source| (it.commit.id.clone(), it.is_modified);
     let now = read_source()?.as_ref().map(brief);
@@ -195,15 +195,13 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     }
     let hunt = |goal: &Goal| {
         let Some(farm) = &farm else {
-            return hunt_here(
-                cx,
-                args,
-                &state.create_campaign(build.id(), &catalog, goal)?,
-                &build,
-            );
+            let campaign = state.create_campaign(build.id(), &catalog, goal)?;
+            gate::charge(&state, campaign.id, preparing)?;
+            return hunt_here(cx, args, &campaign, &build);
         };
         let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog), source.clone())?;
         let campaign = follower.follow(&state, status)?;
+        gate::charge(&state, campaign, preparing)?;
         if let Some((name, to)) = goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
         {
             farm::corpus::download(farm, to, &name, build.id());
@@ -261,7 +259,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let mut gated = goal.clone();
     let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
     let id = hunt(&gated)?;
-    gate::charge(&state, id, declarations_cpu + preparing)?;
+    gate::charge(&state, id, preparing)?;
     conclude(compare(id)?, Some((&named, &base)))
 }
 
@@ -407,7 +405,7 @@ fn submit<'a>(
     Ok((follower, status))
 }
 
-/// Also gives the CPU time that it took to check the declared bugs.
+/// Also gives the CPU time that it took to learn the declared and the ignored bugs.
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)> {
     let is_counted = args.seeds.is_some() || args.runs.is_some();
     let unlimited = !is_counted && args.budget.is_none() && !args.background;
@@ -429,6 +427,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     let profile = args.profile.read()?;
     let optimised = args.build.optimised || is_long(args);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
+    let compiled_after = reprise_campaign::total_cpu();
 
     let mut goal = Goal {
         named_seeds,
@@ -446,7 +445,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
-    let declarations_cpu = add_declared_bugs(&mut goal, &build, args.jobs)?;
+    add_declared_bugs(&mut goal, &build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let named = to_ignore.into_iter().map(|it| it.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
@@ -461,7 +460,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
     catalog.known_bugs.clear();
-    Ok((goal, build, catalog, declarations_cpu))
+    Ok((goal, build, catalog, reprise_campaign::total_cpu() - compiled_after))
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.

@@ -159,6 +159,15 @@ fn a_bug_that_handlers_declare_fails_no_hunt_and_hides_no_twin_from_the_gate() {
 }
 
 #[test]
+fn a_hunt_counts_what_it_spends_on_declared_bugs() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let hunt = format!("hunt {} --seeds 0..60 -j1", workdir.plant("base", &[OLD, declaration]));
+    let hunt = workdir.json(0, &hunt);
+    let [all, known] = ["cpu_seconds", "recheck_cpu_seconds"].map(|name| hunt[name].as_f64());
+    assert!(Some(0.0) < known && known < all, "{known:?} of {all:?}");
+}
+
+#[test]
 fn the_summary_warns_if_the_base_is_the_build_itself() {
     let workdir = Workdir::new();
     workdir

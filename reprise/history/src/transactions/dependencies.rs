@@ -1,6 +1,6 @@
 //! Which transactions must come before which.
 
-use super::reads::{Key, Keys};
+use super::reads::{Key, Keys, Read};
 use crate::grammar::WriteId;
 use crate::history::{CallId, Word};
 use crate::promises::Isolation;
@@ -8,16 +8,18 @@ use crate::report::Checked;
 use crate::run::Run;
 use rustc_hash::{FxHashMap, FxHashSet};
 
+/// A level that forbids a cycle with a later kind also forbids it with an earlier one in its place.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
     /// The later one wrote over, or appended after, the earlier one's write.
     WriteWrite,
     /// The later one read the earlier one's write.
     WriteRead,
+    /// The earlier one did not see the later one's write, and wrote that key too. Even snapshot
+    /// isolation then keeps the two apart.
+    Conflict,
     /// The earlier one did not see the later one's write.
     ReadWrite,
-    /// The same, and it wrote that key too. Even snapshot isolation then keeps the two apart.
-    Conflict,
     /// The earlier one ended before the later one began.
     RealTime,
 }
@@ -60,7 +62,7 @@ pub fn infer(run: &Run, keys: &mut Keys, level: Isolation) -> Checked<Dependenci
             let witness = shortest.map(|read| read.call).or(key.longest_read);
             add(writer_at(place), writer_at(place + 1), Kind::WriteWrite, witness);
         }
-        for read in &key.reads {
+        for read in key.all_reads() {
             if let Some(version) = read.version {
                 add(run.writer(version), read.call, Kind::WriteRead, None);
             }
@@ -99,19 +101,25 @@ fn check_updates(run: &Run, name: Word, key: &mut Key) -> Checked {
         }
         contested.insert(read.version);
     }
-    key.reads.retain(|read| !(read.is_update && contested.contains(&read.version)));
+    let is_contested = |read: &mut Read| read.is_update && contested.contains(&read.version);
+    key.outdated_reads.extend(key.reads.extract_if(.., is_contested));
     Ok(())
 }
 
 fn check_reads_repeat(run: &Run, name: Word, key: &mut Key) -> Checked {
     // A transaction's equal reads have been merged.
     let mut readers = FxHashSet::default();
-    let again =
-        Vec::from_iter(key.reads.iter().map(|it| it.call).filter(|&it| !readers.insert(it)));
-    let Some(&call) = again.first() else { return Ok(()) };
+    let mut again = key.reads.iter().map(|read| read.call).filter(|&call| !readers.insert(call));
+    let Some(call) = again.next() else { return Ok(()) };
     if !run.seeks("non-repeatable read") {
-        let again = FxHashSet::from_iter(again);
-        key.reads.retain(|read| !again.contains(&read.call));
+        // A list's reads are in order of length, and a register's in their transaction's order.
+        let mut left = FxHashMap::<CallId, usize>::default();
+        key.reads.iter().for_each(|read| *left.entry(read.call).or_default() += 1);
+        key.outdated_reads.extend(key.reads.extract_if(.., |read| {
+            let left = left.get_mut(&read.call).expect("each was counted");
+            *left -= 1;
+            *left > 0
+        }));
         return Ok(());
     }
     let summary =

@@ -16,7 +16,7 @@ pub fn versions<'a>(
 ) -> Versions<'a> {
     let mut versions = Versions::new(run);
     for (&name, key) in keys {
-        key.reads.iter().for_each(|read| versions.read(read.call, name, read.version));
+        key.all_reads().for_each(|read| versions.read(read.call, name, read.version));
         let mut last = None;
         for &write in &key.order {
             versions.write(write, last.zip(key.longest_read));

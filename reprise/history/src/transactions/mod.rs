@@ -10,6 +10,7 @@ mod cycles;
 mod dependencies;
 mod guarantees;
 mod reads;
+mod tangles;
 mod write_order;
 
 use crate::promises::{Guarantee, Isolation};
@@ -17,36 +18,44 @@ use crate::report::{Checked, Failure, require};
 use crate::run::Run;
 use guarantees::versions;
 
-pub fn check(run: &Run, level: Isolation) -> Checked {
-    let keeps_time = run.seeks("real-time order") && run.seeks("stale read");
-    let level = if keeps_time { level } else { level.min(Isolation::Serializable) };
+pub fn check(run: &Run, promised: Isolation) -> Checked {
+    // A stale read is one way to break real-time order, and hides the others if it is ignored.
+    let keeps_time = run.seeks(cycles::REAL_TIME) && run.seeks("stale read");
+    let level = if keeps_time { promised } else { promised.min(Isolation::Serializable) };
     let mut keys = reads::resolve(run)?;
     let mut dependencies = dependencies::infer(run, &mut keys, level)?;
-    cycles::check(run, &mut dependencies, level)?;
+    let mut checked = unless_broken(cycles::check(run, &dependencies, level))?;
     if level == Isolation::StrictSerializable {
         // Real time also orders a register's blind writes, which no dependency does.
         let registers = keys.iter().filter(|(_, key)| !key.is_list);
-        if let broken @ Err(Failure::Broken(_)) =
-            versions(run, registers).check(&[Guarantee::Fresh])
-        {
-            return broken;
-        }
+        _ = unless_broken(versions(run, registers).check(&[Guarantee::Fresh]))?;
     }
     let guarantees = &run.history.promises.transaction_reads;
-    let recent =
-        if guarantees.is_empty() { Ok(()) } else { versions(run, keys.iter()).check(guarantees) };
-    if !matches!(recent, Err(Failure::Broken(_))) {
-        if !guarantees.is_empty() {
-            guarantees::add_write_order(run, &keys, &mut dependencies);
-            cycles::check(run, &mut dependencies, level)?;
-        }
-        if run.seeks("no order of writes") {
-            write_order::check(run, &keys, &dependencies, level)?;
-        }
+    if !guarantees.is_empty() {
+        checked = checked.and(unless_broken(versions(run, keys.iter()).check(guarantees))?);
+        guarantees::add_write_order(run, &keys, &mut dependencies);
+        checked = checked.and(unless_broken(cycles::check(run, &dependencies, level))?);
     }
-    recent?;
+    if run.seeks("no order of writes") {
+        write_order::check(run, &keys, dependencies, level)?;
+    }
+    checked?;
+    let hides_time = level < promised && run.seeks(cycles::REAL_TIME);
+    let hides_versions = keys.values().any(|key| !key.is_list && !key.outdated_reads.is_empty());
     require(
-        keys.values().any(|key| key.reads.iter().any(|read| read.version.is_some())),
+        !hides_time && !hides_versions && reads::SPOILS_READS.iter().all(|name| run.seeks(name)),
+        "the reads that show an ignored anomaly were set aside",
+    )?;
+    require(
+        keys.values().flat_map(|key| key.all_reads()).any(|read| read.version.is_some()),
         "no transaction read what another wrote; have clients read the keys that they write",
     )
+}
+
+/// An anomaly ends the check at once. What is only unchecked waits, since an anomaly may follow.
+fn unless_broken(checked: Checked) -> Checked<Checked> {
+    match checked {
+        Err(broken @ Failure::Broken(_)) => Err(broken),
+        checked => Ok(checked),
+    }
 }

@@ -9,6 +9,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 use std::borrow::Cow;
 
 const INTERNAL: &str = "internal inconsistency";
+const INTERMEDIATE: &str = "intermediate read (G1b)";
+const INCOMPATIBLE: &str = "incompatible order";
+/// A read with one of these fits no version, so whatever else it shows is lost with it.
+pub const SPOILS_READS: [&str; 3] = [INTERNAL, INTERMEDIATE, INCOMPATIBLE];
 
 pub type Keys<'a> = IndexMap<Word, Key<'a>, FxBuildHasher>;
 
@@ -16,11 +20,19 @@ pub type Keys<'a> = IndexMap<Word, Key<'a>, FxBuildHasher>;
 pub struct Key<'a> {
     pub is_list: bool,
     pub reads: Vec<Read<'a>>,
+    /// Those of an ignored lost update or non-repeatable read. That they missed a write is that anomaly.
+    pub outdated_reads: Vec<Read<'a>>,
     /// The first writes of a list, as its longest read shows them.
     pub order: Vec<WriteId>,
     pub longest_read: Option<CallId>,
     /// Each committed transaction's last write, unless it is in `order`. These follow all of those.
     pub unordered: Vec<WriteId>,
+}
+
+impl<'a> Key<'a> {
+    pub fn all_reads(&self) -> impl Iterator<Item = &Read<'a>> {
+        self.reads.iter().chain(&self.outdated_reads)
+    }
 }
 
 /// What a committed transaction saw of the others' writes to a key.
@@ -186,7 +198,7 @@ impl<'a> Resolver<'a> {
         for &Read { call, ref text, .. } in &key.reads {
             let extends = is_prefix(known, text);
             fits.push(extends);
-            if !extends && !run.seeks("incompatible order") {
+            if !extends && !run.seeks(INCOMPATIBLE) {
                 continue;
             } else if !extends {
                 let mut pairs = known.split(',').zip(text.split(','));
@@ -195,7 +207,7 @@ impl<'a> Resolver<'a> {
                 let summary =
                     format!("One read of `{list}` has `{one}` where another has `{other}`.");
                 return Err(run.anomaly(
-                    "incompatible order",
+                    INCOMPATIBLE,
                     summary,
                     key.longest_read.into_iter().chain([call]),
                 ));
@@ -208,12 +220,12 @@ impl<'a> Resolver<'a> {
                     let summary = format!("`{list}` holds `{value}` twice.");
                     return Err(run.anomaly("duplicated append", summary, calls));
                 } else if self.siblings[write].previous.is_some_and(|it| !self.is_ordered[it])
-                    && run.seeks("incompatible order")
+                    && run.seeks(INCOMPATIBLE)
                 {
                     let summary = format!(
                         "In `{list}`, `{value}` does not follow its transaction's earlier append."
                     );
-                    return Err(run.anomaly("incompatible order", summary, calls));
+                    return Err(run.anomaly(INCOMPATIBLE, summary, calls));
                 }
                 key.order.push(write);
                 key.longest_read = Some(call);
@@ -247,7 +259,7 @@ impl<'a> Resolver<'a> {
                 }
                 return Err(self.internal(read.call, name, "saw what it had yet to write"));
             } else if self.siblings[version].has_next {
-                if !run.seeks("intermediate read (G1b)") {
+                if !run.seeks(INTERMEDIATE) {
                     continue;
                 }
                 let summary = format!(
@@ -255,11 +267,7 @@ impl<'a> Resolver<'a> {
                     run.history.text(name),
                     run.value(version)
                 );
-                return Err(run.anomaly(
-                    "intermediate read (G1b)",
-                    summary,
-                    [run.writer(version), read.call],
-                ));
+                return Err(run.anomaly(INTERMEDIATE, summary, [run.writer(version), read.call]));
             }
             read.version = Some(version);
         }

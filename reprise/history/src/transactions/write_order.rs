@@ -58,8 +58,8 @@ impl Nodes {
     }
 }
 
-/// The dependencies must have no cycle that the level forbids.
-pub fn check(run: &Run, keys: &Keys, known: &Dependencies, level: Isolation) -> Checked {
+/// The dependencies must have no cycle that the level forbids, except those that are ignored.
+pub fn check(run: &Run, keys: &Keys, mut known: Dependencies, level: Isolation) -> Checked {
     let nodes = match level {
         Isolation::ReadCommitted => return Ok(()),
         Isolation::SnapshotIsolation => Nodes { each: 2 },
@@ -72,19 +72,35 @@ pub fn check(run: &Run, keys: &Keys, known: &Dependencies, level: Isolation) -> 
     if streaks.windows(2).all(|it| it[0].key != it[1].key) {
         return Ok(());
     }
+    let by_key = streaks.chunk_by(|one, next| one.key == next.key).filter(|key| key.len() > 1);
+    let open_groups = by_key.map(|key| key.iter().flat_map(Streak::calls).collect());
+    let is_whole = match run.past.is_empty() {
+        true => Ok(()),
+        false => super::cycles::take_out(run, &mut known, level, open_groups),
+    };
+    find_order(run, &known, level, nodes, &streaks).and(is_whole)
+}
+
+fn find_order(
+    run: &Run,
+    known: &Dependencies,
+    level: Isolation,
+    nodes: Nodes,
+    streaks: &[Streak],
+) -> Checked {
     let is_strict = level == Isolation::StrictSerializable;
     // Nearly every system commits its writes in an order that agrees with real time, whatever it
     // promises. Assuming so at first keeps each wrong guess from spreading.
     let writes = |call| run.history.steps(call).iter().any(|it| it.value.is_some());
     if !is_strict
         && let Some(search) = start(run, known, nodes, writes)
-        && settle(run, search, nodes, &streaks).is_ok()
+        && settle(run, search, nodes, streaks).is_ok()
     {
         return Ok(());
     }
     let search = start(run, known, nodes, |_| is_strict)
         .ok_or(Failure::Unchecked("another anomaly leaves the writes with no order"))?;
-    settle(run, search, nodes, &streaks)
+    settle(run, search, nodes, streaks)
 }
 
 /// Goes through the history in order of time, and after each choice back over what that has moved.

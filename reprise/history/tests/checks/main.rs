@@ -37,7 +37,7 @@ fn all_anomalies(history: &History, faults: &Faults) -> Vec<&'static str> {
     let mut names = Vec::new();
     for first in history.check(faults).anomalies {
         names.push(first.name);
-        names.extend(history.anomalies_behind(&first, faults).map(|it| it.name));
+        names.extend(history.anomalies_behind(&first, faults).anomalies.iter().map(|it| it.name));
     }
     names
 }

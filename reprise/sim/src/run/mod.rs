@@ -65,11 +65,13 @@ pub(crate) fn run_in<S: System>(
 
 /// To get past one wrong result, the check of linearizability must set aside others that follow from it,
 /// and those may have been another bug's. So a run that ignores one has not been checked to its end.
+/// The checks of other promises say for themselves when that is so.
 fn note_unchecked_history(outcome: &mut Outcome) {
     let first = outcome.ignored.iter().map(|first| &first.property);
     let mut ignored = first.chain(outcome.also_ignored.iter().map(|other| &other.property));
-    if !outcome.cut_short && ignored.any(|property| property == crate::registers::LINEARIZABILITY.0)
-    {
+    let may_hide = outcome.stats.remove(Catalog::UNCHECKED_HISTORY).is_some()
+        || ignored.any(|property| property == crate::registers::LINEARIZABILITY.0);
+    if may_hide && !outcome.cut_short {
         outcome.stats.insert(Catalog::UNCHECKED_HISTORY.into(), 1);
         outcome.cut_short = true;
     }

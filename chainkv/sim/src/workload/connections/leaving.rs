@@ -5,6 +5,8 @@ use super::{Connections, Lane};
 use crate::record::Record;
 use reprise::{Clients, ConnId, Rng, Span};
 
+/// Only some clients leave, so that the others still wait long enough to show an outage.
+const ONE_CLIENT_IN: u32 = 3;
 /// A client leaves up to this long after it has sent a command. Each order of magnitude is as likely.
 const LEAVES_WITHIN: Span = Span::millis(500);
 const HALVINGS_MAX: u64 = 14;
@@ -17,15 +19,12 @@ pub fn connection_to_leave(timer: u64) -> Option<ConnId> {
 }
 
 impl Connections {
-    /// Whether this client may hang up on its replies. The others show what service the store gives.
-    pub fn is_impatient(&self, client: u32) -> bool {
-        self.options.leaving_percent > 0 && client.is_multiple_of(3)
-    }
-
     /// Perhaps has the client leave soon after the command that it has just sent.
     pub fn think_of_leaving(&mut self, clients: &mut dyn Clients, lane: Lane, rng: &mut Rng) {
         let conn = self.routes.get(&(lane.client, lane.second)).and_then(|route| route.conn);
-        if let Some(conn) = conn.filter(|_| self.is_impatient(lane.client))
+        let may_leave =
+            self.options.leaving_percent > 0 && lane.client.is_multiple_of(ONE_CLIENT_IN);
+        if let Some(conn) = conn.filter(|_| may_leave)
             && rng.below(100) < self.options.leaving_percent
         {
             let after =
@@ -39,6 +38,7 @@ impl Connections {
         let Some(connection) = &self.open[conn.0 as usize] else { return };
         let is_waiting = connection.answered < record.commands(conn).len();
         if is_waiting && connection.pipeline.is_none() && clients.now() < self.calm_at {
+            record.note_cancelled(conn, connection.answered);
             self.abandon(clients, record, conn);
         }
     }

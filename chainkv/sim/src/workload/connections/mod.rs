@@ -254,6 +254,7 @@ impl Connections {
                 node,
                 mode,
                 is_transaction,
+                is_cancelled: false,
                 called,
                 ended: None,
                 hint: None,

@@ -487,8 +487,11 @@ impl Progress {
     /// The part of what a farm can record that each of its leases takes up.
     pub fn burden_of_a_lease(&self) -> f64 {
         let failures = self.seeds_failed + self.guided_failed * (FAILURES_PER_SHORT_RUN - 1);
-        let time =
-            self.search_cpu().saturating_sub(self.shrink_cpu).max(self.seeds_held).max(GUESS);
+        let time = self
+            .cpu
+            .saturating_sub(self.recheck_cpu + self.shrink_cpu)
+            .max(self.seeds_held)
+            .max(GUESS);
         failures as f64 / time.as_secs_f64() / FAILURES_A_SECOND_MAX
     }
 
@@ -515,7 +518,7 @@ impl Progress {
 
     /// The CPU time that counts against the budget.
     pub fn search_cpu(&self) -> Duration {
-        self.cpu.saturating_sub(self.recheck_cpu)
+        self.goal.charged(self.cpu, self.recheck_cpu)
     }
 
     /// What a search that has found a bug leaves of its budget for shrinking: half at most.

@@ -10,7 +10,7 @@ pub use reprise_history::*;
 
 use crate::{Inspector, Operation, Setup};
 use reprise_host::NodeId;
-use reprise_plan::{FaultKind, PlanError, Violation};
+use reprise_plan::{Catalog, FaultKind, PlanError, Violation};
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
@@ -136,8 +136,13 @@ impl Recorder {
         for anomaly in self.report.iter().flat_map(|report| &report.anomalies) {
             world.reported(Err(self.violation(anomaly)))?;
             if world.reports(anomaly.property) {
-                let mut others = self.history.anomalies_behind(anomaly, &self.faults(world));
-                others.try_for_each(|it| world.reported(Err(self.violation(&it))))?;
+                let behind = self.history.anomalies_behind(anomaly, &self.faults(world));
+                for other in &behind.anomalies {
+                    world.reported(Err(self.violation(other)))?;
+                }
+                if !behind.unchecked.is_empty() {
+                    world.note_excuse(&Catalog::UNCHECKED_HISTORY[Catalog::EXCUSED.len()..]);
+                }
             }
         }
         if self.history.promises().registers.is_some() {
