@@ -5,7 +5,7 @@ use crate::{plan, run};
 use chainkv_sim::ChainKv;
 use reprise::Service;
 use serde_json::json;
-use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 #[test]
 fn clients_leave_commands_of_a_sound_chain_only_when_told_to_and_the_store_stays_right() {
@@ -21,7 +21,7 @@ fn clients_leave_commands_of_a_sound_chain_only_when_told_to_and_the_store_stays
     assert!(abandoned(60) > 20);
 }
 
-thread_local!(static JUDGED: Cell<u64> = const { Cell::new(0) });
+static JUDGED: AtomicUsize = AtomicUsize::new(0);
 
 /// The store as it is. It counts the commands whose service is judged.
 #[derive(Default)]
@@ -29,7 +29,7 @@ struct Counted;
 
 impl InjectedBug for Counted {
     fn edit_service(service: Service) -> Service {
-        JUDGED.set(service.operations.len() as u64);
+        JUDGED.store(service.operations.len(), Relaxed);
         service
     }
 }
@@ -42,5 +42,5 @@ fn service_is_judged_by_every_command_that_its_client_did_not_leave() {
     let stats = run::<WithBug<Counted>>(&plan).stats;
     assert!(stats["ops_abandoned"] > 20);
     let called = stats["ops_ok"] + stats["ops_refused"] + stats["ops_unknown"];
-    assert_eq!(JUDGED.get(), called - stats["ops_abandoned"]);
+    assert_eq!(JUDGED.load(Relaxed) as u64, called - stats["ops_abandoned"]);
 }
