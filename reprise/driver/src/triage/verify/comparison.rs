@@ -241,7 +241,6 @@ impl<'a> Comparison<'a> {
             counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
         }
         let catches = self.trials.iter().filter(|trial| trial.is_catch());
-        let catches = catches.filter(|trial| !names_code(&trial.plan));
         let is_identified = self.original.is_some();
         let unchecked_property = self.unchecked_property();
         let is_proven =
