@@ -10,6 +10,9 @@ pub struct Catalog {
     pub system: String,
     /// The number of nodes.
     pub nodes: u8,
+    /// The host name of each node, and then of each machine that runs a client program. Handlers have none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub host_names: Vec<String>,
     /// The roles at which faults can be aimed.
     pub roles: Vec<String>,
     /// The kinds of message between nodes.
@@ -79,9 +82,10 @@ impl Catalog {
     pub const WITHHELD: &str = "withheld: ";
     /// One in which a check let something pass, for that reason.
     pub const EXCUSED: &str = "excused: ";
-    /// The whole name for a run that came to its end, but ignored a violation of linearizability.
+    /// The whole name for a run that came to its end, but whose history may have a violation behind an
+    /// ignored one.
     pub const UNCHECKED_HISTORY: &str =
-        "excused: other violations of linearizability, which an ignored one may hide";
+        "excused: other violations in the history, which an ignored one may hide";
 
     /// Whether a statistic is one of those kinds, which count in short runs too.
     pub fn is_coverage(stat: &str) -> bool {

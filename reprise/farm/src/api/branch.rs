@@ -50,6 +50,21 @@ pub struct Source {
     /// and only these then speak for its branch.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub repositories: Vec<Repository>,
+    /// For a build of executables, the path of their description in the repository. A commit may have several
+    /// of one system.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub description: String,
+}
+
+/// A build that stands for a commit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitBuild {
+    /// The system under test.
+    pub system: String,
+    /// Its cargo package, or else as [`Source::description`].
+    pub package: String,
+    /// The build.
+    pub build: BuildId,
 }
 
 /// A repository's host and path, such as `example.org:team/ledger`. The protocol does not count, but a
