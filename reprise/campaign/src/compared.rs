@@ -4,7 +4,7 @@
 use crate::{Finding, Goal};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureType, FindingId};
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -71,6 +71,16 @@ impl Goal {
         if !self.gate.symptoms.is_empty() {
             self.tell_runs_what_to_ignore();
         }
+    }
+
+    /// The plan, made to end at each violation that needs a receipt. `None` if its runs go past none.
+    pub fn ending_at_first_violation(&self, mut plan: Plan) -> Option<Plan> {
+        let mut passed = self.passed_symptoms();
+        passed.retain(|symptom| symptom.kind.is_bug() && !self.profile_ignores(symptom));
+        for FailureType { property, symptom, .. } in &passed {
+            plan.report.stop_ignoring(property, symptom);
+        }
+        (!passed.is_empty()).then_some(plan)
     }
 
     /// Whether it can pass only once its failures have been compared with another build's: its base, or an

@@ -178,17 +178,10 @@ impl<'a> Judge<'a> {
 
     /// For each plan, the first violation that its run has gone past. Each run now ends there.
     fn first_violations(&self, plans: &[Plan]) -> Result<Vec<Option<FailureType>>> {
-        let passed = self.campaign.goal.passed_symptoms().into_iter();
-        let passed = Vec::from_iter(passed.filter(|symptom| self.is_compared(symptom)));
-        if passed.is_empty() {
+        let ending = |plan: &Plan| self.campaign.goal.ending_at_first_violation(plan.clone());
+        let Some(plans) = plans.iter().map(ending).collect::<Option<Vec<_>>>() else {
             return Ok(vec![None; plans.len()]);
-        }
-        let mut plans = plans.to_vec();
-        for plan in &mut plans {
-            for FailureType { property, symptom, .. } in &passed {
-                plan.report.stop_ignoring(property, symptom);
-            }
-        }
+        };
         let runs = self.change.head.run_batch(&plans, RunMode::Once, &|_, _| false)?.runs;
         let first = runs.into_iter().map(|run| Some(FailureType::of(&run?.failure?)));
         Ok(first.map(|first| first.filter(|symptom| self.is_compared(symptom))).collect())

@@ -63,7 +63,9 @@ pub fn finding_text(
         let failures = counted(*failures as u64, "failure");
         text += &paragraph(&match bug {
             Some(bug) => format!("receipt for {failures}, like this one of the base in {bug}:"),
-            None => format!("receipt for {failures} that the base has at the same event, such as:"),
+            None => format!(
+                "receipt for {failures} whose plans the base fails in the same way, such as:"
+            ),
         });
         let replay = cx.command(format_args!("replay {} --build {}", quoted(&plan), base.short()));
         text += &format!("    {}\n", style(replay).cyan());

@@ -2,9 +2,9 @@
 
 use crate::runner::Run;
 use crate::triage::parallel::{RunMode, run_until};
-use crate::triage::shrink::is_runaway;
+use crate::triage::shrink::{is_runaway, shrink_within};
 use crate::triage::vary::vary;
-use crate::triage::{FailureType, Oracle, TriageError, Variations, Witness, shrink};
+use crate::triage::{FailureType, Oracle, TriageError, Variations, Witness};
 use reprise_plan::{Failure, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +32,17 @@ pub struct ShrunkFailure {
 /// Shrinks a failing plan, and finds variations of it that fail too. If the oracle is stopped
 /// midway, the result is what is known so far.
 pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, TriageError> {
+    analyse_within(oracle, plan, u64::MAX)
+}
+
+/// The same, but shrinking gives up after about so many events.
+pub(crate) fn analyse_within(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    events_max: u64,
+) -> Result<ShrunkFailure, TriageError> {
     let plan = &reporting_its_failure(oracle, plan)?;
-    let shrunk = shrink(oracle, plan)?;
+    let shrunk = shrink_within(oracle, plan, events_max)?;
     let failure_type = FailureType::of(&shrunk.failure);
     // A run that exhausts its memory or CPU time is too slow to be varied.
     let variations = match is_runaway(&failure_type) {

@@ -3,13 +3,15 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{
-    BugOrigin, Change, Doubt, FailureType, Oracle, ShrunkFailure, TriageError, Unexcused, analyse,
+    BugOrigin, Change, Doubt, FailureType, Judgement, Oracle, Receipt, ShrunkFailure, TriageError,
+    Unexcused, analyse,
 };
 use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
     Target, Trigger, Violation,
 };
 use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::SeqCst;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub fn edited(edit: u64, bugs: &[Bug]) -> Toy {
@@ -412,4 +414,28 @@ fn every_failure_is_run_on_the_base_however_long_they_are() {
     let found = |plans: &[Plan]| unexcused(Change { base: &base, head: &head }, plans);
     assert_eq!(found(&plans).map(|found| found.place), Some(1_000));
     assert!(found(&plans[..1_000]).is_none());
+}
+
+/// The runs that it takes to judge some failures of an old bug, and the receipts.
+fn judge_old_bug(base: &Toy, edit: u64, earlier: Vec<Receipt>) -> (usize, Judgement) {
+    let head = edited(edit, &[Bug::OldLease]);
+    let plans = Vec::from_iter(failures(&head, Bug::OldLease, |seed| plan(seed, [])).take(8));
+    let failure_type = FailureType::of(&head.failure(&plans[0]).unwrap());
+    let runs_left = || base.runs_left.load(SeqCst) / 2 + head.runs_left.load(SeqCst) / 2;
+    let before = runs_left();
+    let change = Change { base, head: &head };
+    let judgement = change.judge(&failure_type, Vec::new(), earlier, plans).unwrap();
+    (2 * (before - runs_left()), judgement)
+}
+
+#[test]
+fn a_bug_is_learnt_once_and_its_receipt_holds_only_for_a_base_that_has_it() {
+    let (cold, first) = judge_old_bug(&Toy::with(&[Bug::OldLease]), 1, Vec::new());
+    let later_base = edited(2, &[Bug::OldLease]);
+    let (warm, later) = judge_old_bug(&later_base, 3, first.receipts.clone());
+    assert!(later.unexcused.is_none() && 2 * warm < cold, "{warm} runs after {cold}");
+    assert!(later.receipts.iter().all(|receipt| later_base.failure(&receipt.plan).is_some()));
+
+    let (_, brought_back) = judge_old_bug(&Toy::with(&[]), 3, first.receipts);
+    assert_eq!(brought_back.unexcused.unwrap().attribution.origin, BugOrigin::Introduced);
 }

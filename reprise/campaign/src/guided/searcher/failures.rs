@@ -45,6 +45,8 @@ impl Searcher {
         let failure_type = FailureType::of(&seen);
         if self.goal.base.is_none() {
             self.set_apart(runner, &plan, |it| *it == failure_type, batch)?;
+        } else if !seen.kind.is_bug() && self.record_first_violation(runner, &plan, batch)? {
+            return Ok(());
         }
         if !self.is_sampled(&failure_type) {
             let run = runner.run(&Input::Plan(&plan))?;
@@ -65,6 +67,25 @@ impl Searcher {
         let is_verdict = seen.property != SPIN && seen.kind != FailureKind::Unsupported;
         let otherwise = is_verdict.then(|| unrepeated_in_search(Some(&seen)));
         self.check(runner, plan, otherwise, batch)
+    }
+
+    /// A run may have no verdict only because it went past a violation of the base's, and it takes long to give
+    /// up. This records the run that ends there instead, and says whether there is one.
+    fn record_first_violation(
+        &mut self,
+        runner: &mut Runner,
+        plan: &Plan,
+        batch: &mut Batch,
+    ) -> Result<bool, RunError> {
+        let whole = Plan { calm_for: self.whole_calm(runner, plan)?, ..plan.clone() };
+        let Some(plan) = self.goal.ending_at_first_violation(whole) else { return Ok(false) };
+        let run = runner.run(&Input::Plan(&plan))?;
+        self.goal.charge_for_failure(&run, &mut batch.tally.totals);
+        let has_one = run.failure.iter().any(|first| self.goal.ignores(&FailureType::of(first)));
+        if has_one {
+            self.record(plan, run, batch);
+        }
+        Ok(has_one)
     }
 
     /// Examines a run that went past an ignored violation. Some that have a receipt are recorded too, so that

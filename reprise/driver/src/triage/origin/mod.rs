@@ -66,8 +66,8 @@ pub enum Doubt {
 pub struct Receipt {
     /// A plan that fails on the base.
     pub plan: Plan,
-    /// What those failures have in common with that one. Without this, the base fails each one's own plan at
-    /// the very same event, and `plan` is the first of those.
+    /// What those failures have in common with that one. Without this, the base fails each one's own plan in
+    /// the same way, and `plan` is the first of those.
     pub bug: Option<KnownBug>,
     /// How many they are.
     pub failures: usize,

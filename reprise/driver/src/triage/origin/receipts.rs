@@ -13,8 +13,9 @@ use super::lenient::Lenient;
 use super::screen::{SUSPICIOUS_LEAD, Screen, Suspect};
 use super::{Attribution, BugOrigin, Change, Doubt, Receipt, is_shown, repeats};
 use crate::runner::Run;
-use crate::triage::analyse::reproduce;
+use crate::triage::analyse::{analyse_within, reproduce};
 use crate::triage::compare::{Pair, compare};
+use crate::triage::failed_run::FailedRun;
 use crate::triage::known_bug::{ending_at, has_symptom};
 use crate::triage::parallel::{RunMode, each_on_threads, run_all, run_until};
 use crate::triage::vary::reroll;
@@ -31,6 +32,8 @@ const ROUND: usize = 64;
 const LUCKS_MAX: u64 = 8;
 /// So many failures that match no filter wait for those which are cheaper to learn from.
 const WAITING_MAX: usize = 256;
+/// If a failure can do without a filter, shrinking for one takes at most these, or about ten core-seconds.
+const LEARNING_EVENTS_MAX: u64 = 15_000_000;
 
 /// A bug that the hunt was told to ignore.
 pub struct Known {
@@ -144,7 +147,7 @@ impl Search<'_> {
         let mut plans = plans.map(|plan| ending_at(&plan, failure_type)).enumerate().peekable();
         while plans.peek().is_some() {
             let (places, round): (Vec<_>, Vec<_>) = plans.by_ref().take(ROUND).unzip();
-            let pairs = compare(self.ready.base, self.ready.head, round, u64::MAX)?.pairs;
+            let pairs = self.run_a_round(round)?;
             let mut suspects = Vec::new();
             for (place, Pair { plan, before, after }) in places.into_iter().zip(pairs) {
                 let of_base = before.iter().filter(|run| has_symptom(run, failure_type));
@@ -193,6 +196,20 @@ impl Search<'_> {
         let is_vetoed = attribution.origin != BugOrigin::Inherited
             && (is_outnumbered || attribution.variations == 0);
         Ok(is_vetoed.then_some(Unexcused { place, shrunk: Some(shrunk), attribution }))
+    }
+
+    /// Runs some plans on the change, and on the base unless that is known to repeat few of them. A failure
+    /// then needs a filter anyway, and the screen has its suspects.
+    fn run_a_round(&self, plans: Vec<Plan>) -> Result<Vec<Pair>, TriageError> {
+        if self.unrepeated <= self.repeats() || !self.screen.is_full() {
+            return Ok(compare(self.ready.base, self.ready.head, plans, u64::MAX)?.pairs);
+        }
+        let runs = run_all(self.ready.head, &plans)?.runs;
+        Ok(plans
+            .into_iter()
+            .zip(runs)
+            .map(|(plan, after)| Pair { plan, before: None, after })
+            .collect())
     }
 
     fn add_repeat(&mut self, plan: &Plan) -> Result<(), TriageError> {
@@ -283,7 +300,9 @@ impl Search<'_> {
         if repeats(&witness.run, &of_base.run) || self.known().iter().any(is_known) {
             return Ok(());
         }
-        let shrunk = analyse(base, &of_base.plan)?;
+        let has_other_means = of_base.plan == witness.plan && fails_alike(witness, &of_base.run);
+        let events_max = if has_other_means { LEARNING_EVENTS_MAX } else { u64::MAX };
+        let shrunk = analyse_within(base, &of_base.plan, events_max)?;
         if !shrunk.variations.is_decisive() {
             return Ok(());
         }
@@ -329,7 +348,20 @@ impl Search<'_> {
     ) -> Result<Option<(ShrunkFailure, Attribution)>, TriageError> {
         // It may have fewer faults than the run on record.
         let on_base = run_all(self.ready.base, std::slice::from_ref(&witness.plan))?.runs;
-        if on_base.iter().flatten().any(|base| repeats(&witness.run, base)) {
+        // If the base's failure has a filter, which this one does not match, it may be of another bug.
+        let has_filter = |run: &Run| {
+            let matches = |bug: &&KnownBug| {
+                bug.receipt(self.ready.base.catalog(), &witness.plan, run).is_ok()
+            };
+            self.known().iter().any(matches)
+        };
+        let is_repeat = |base: &Run| {
+            repeats(&witness.run, base)
+                || (fails_alike(witness, base)
+                    && !has_filter(base)
+                    && !self.has_new_probes(witness))
+        };
+        if on_base.iter().flatten().any(is_repeat) {
             return self.add_repeat(&witness.plan).map(|()| None);
         }
         let catalog = self.ready.head.catalog();
@@ -401,6 +433,14 @@ impl Search<'_> {
     fn repeats(&self) -> usize {
         self.repeated.as_ref().map_or(0, |receipt| receipt.failures)
     }
+}
+
+/// Whether a run of a witness's plan fails in the same words, and after the same faults.
+fn fails_alike(Witness { plan, run }: &Witness, other: &Run) -> bool {
+    let Some((own, other)) = FailedRun::of(run).zip(FailedRun::of(other)) else { return false };
+    own.failure.kind != FailureKind::Nondeterminism
+        && is_shown(own.failure, other.run)
+        && plan.faults.iter().all(|fault| (fault.at <= own.at()) == (fault.at <= other.at()))
 }
 
 /// The changed build, less the failures that have a receipt. Shrinking on it cannot slip from a new bug to an

@@ -44,6 +44,11 @@ impl Screen {
         }
     }
 
+    /// Whether it has enough whose plans the base passes.
+    pub fn is_full(&self) -> bool {
+        self.0.iter().filter(|suspect| !suspect.fails_on_base).count() >= SUSPECTS_MAX
+    }
+
     /// The suspect that is worth shrinking, if any is. The base has repeated so many of the other failures,
     /// and so many not.
     pub fn most_suspicious(
@@ -87,5 +92,6 @@ fn is_confirmed(change: Change<'_>, witness: &Witness) -> Result<bool, TriageErr
     let plans = (0..CONFIRMATIONS).map(|number| variation(&witness.plan, catalog, number));
     let counts = compare(change.base, change.head, plans, u64::MAX)?
         .counts(|run| is_shown(witness.failure(), run));
-    Ok(counts.after() > 2 * counts.before() + 1)
+    // Plans that the base refuses cannot clear the change.
+    Ok(counts.after() > 2 * counts.before() + 1 || counts.refused > counts.plans)
 }

@@ -64,7 +64,17 @@ pub struct Shrunk {
 
 /// Shrinks a failing plan. If the oracle is stopped midway, the result is the best so far.
 pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
+    shrink_within(oracle, plan, u64::MAX)
+}
+
+/// The same, but it gives up after about so many events.
+pub(crate) fn shrink_within(
+    oracle: &dyn Oracle,
+    plan: &Plan,
+    events_max: u64,
+) -> Result<Shrunk, TriageError> {
     let mut search = Search::start(oracle, &Plan { recorded: None, ..plan.clone() })?;
+    search.work_max = events_max;
     let (mut trimmed, mut unthinned, mut was_cut_short) = (None, None, false);
     let finished = (|| {
         trim(&mut search)?;

@@ -53,6 +53,8 @@ pub(super) struct Search<'a> {
     /// The events in a whole run of the original plan, which is the unit of work.
     whole_run: u64,
     work: u64,
+    /// The most work that the caller allows, whatever the plan's length.
+    pub work_max: u64,
     pub runs: usize,
     pub cpu: Duration,
     pub serial: (usize, Duration),
@@ -81,6 +83,7 @@ impl<'a> Search<'a> {
             near_misses: Vec::new(),
             whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
             work: 0,
+            work_max: u64::MAX,
             runs: 1,
             cpu: run.cpu,
             serial: (1, run.cpu),
@@ -127,7 +130,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_out_of_budget(&self) -> bool {
-        self.spent() >= BUDGET_RUNS
+        self.spent() >= BUDGET_RUNS || self.work >= self.work_max
     }
 
     /// From now on, a failure must hit the key probes of the present one.
