@@ -20,7 +20,7 @@ use crate::triage::known_bug::{ending_at, has_symptom};
 use crate::triage::parallel::{RunMode, each_on_threads, run_all, run_until};
 use crate::triage::vary::reroll;
 use crate::triage::{
-    FailureType, KnownBug, Likeness, Oracle, ShrunkFailure, TriageError, Witness, analyse,
+    FailureType, KnownBug, Likeness, Oracle, Refusal, ShrunkFailure, TriageError, Witness, analyse,
 };
 use reprise_plan::{Catalog, FailureKind, Plan};
 use std::cmp::Reverse;
@@ -85,6 +85,8 @@ struct Search<'a> {
     screen: Screen,
     /// How many failures the base has not repeated.
     unrepeated: usize,
+    /// How many of those have the `repeated` receipt all the same, since the base fails their plans.
+    plans_shared: usize,
 }
 
 impl Change<'_> {
@@ -118,6 +120,7 @@ impl Change<'_> {
                 waiting: Vec::new(),
                 screen: Screen::default(),
                 unrepeated: 0,
+                plans_shared: 0,
             };
             let unexcused = search.first_unexcused(plans.into_iter())?;
             let receipts = search.repeated.into_iter().chain(search.inherited);
@@ -268,8 +271,7 @@ impl Search<'_> {
             let Some(suspect) = self.waiting.pop() else { return Ok(None) };
             let (place, filters) = (suspect.place, self.inherited.len());
             if studied.insert(place) {
-                self.learn_on_base(&suspect.witness)?;
-                self.waiting.push(suspect);
+                self.study_on_base(suspect)?;
             } else if let Some((shrunk, attribution)) = self.inherit(&suspect.witness)? {
                 return Ok(Some(Unexcused { place, shrunk: Some(shrunk), attribution }));
             }
@@ -280,34 +282,62 @@ impl Search<'_> {
         }
     }
 
-    /// Looks for a failure of the base under this one's plan, and makes a filter of that. One that is too
-    /// fragile to vary gives none, since nothing would be known of its probes.
-    fn learn_on_base(&mut self, witness: &Witness) -> Result<(), TriageError> {
-        let (base, failure) = (self.ready.base, witness.failure());
-        if !KnownBug::can_learn(self.failure_type) || self.has_new_probes(witness) {
-            return Ok(());
-        }
-        let lucks = (0..LUCKS_MAX).map(|luck| reroll(&witness.plan, luck));
-        let plans = Vec::from_iter([witness.plan.clone()].into_iter().chain(lucks));
-        let runs = run_until(base, &plans, RunMode::Once, |_, run| is_shown(failure, run))?.runs;
-        let tried =
-            plans.into_iter().zip(runs).filter_map(|(plan, run)| Some(Witness { plan, run: run? }));
-        let Some(of_base) = tried.last().filter(|last| is_shown(failure, &last.run)) else {
+    /// Looks for a failure of the base under a suspect's plan, and learns a filter from that. If it gives none,
+    /// but came after the same faults, it is itself the receipt. Otherwise the suspect goes on waiting.
+    fn study_on_base(&mut self, suspect: Suspect) -> Result<(), TriageError> {
+        let witness = &suspect.witness;
+        let can_study = KnownBug::can_learn(self.failure_type) && !self.has_new_probes(witness);
+        let found = if can_study { self.failure_of_base(witness)? } else { None };
+        let Some(of_base) = found else {
+            self.waiting.push(suspect);
             return Ok(());
         };
-        let is_known =
-            |bug: &&KnownBug| bug.receipt(base.catalog(), &of_base.plan, &of_base.run).is_ok();
-        if repeats(&witness.run, &of_base.run) || self.known().iter().any(is_known) {
-            return Ok(());
+        if of_base.plan == witness.plan && repeats(&witness.run, &of_base.run) {
+            return self.add_repeat(&witness.plan);
         }
-        let has_other_means = of_base.plan == witness.plan && fails_alike(witness, &of_base.run);
-        let events_max = if has_other_means { LEARNING_EVENTS_MAX } else { u64::MAX };
+        let is_alike = follow_the_same_faults(witness, &of_base);
+        let has = |search: &Self, answer: Result<(), Refusal>| {
+            let catalog = search.ready.base.catalog();
+            search
+                .known()
+                .iter()
+                .any(|bug| bug.receipt(catalog, &of_base.plan, &of_base.run) == answer)
+        };
+        let is_needless = has(self, Ok(())) || (is_alike && has(self, Err(Refusal::OnlyWords)));
+        if !is_needless {
+            self.learn(&of_base, if is_alike { LEARNING_EVENTS_MAX } else { u64::MAX })?;
+        }
+        // Where there is a filter, a failure that does not match it may be of another bug.
+        if is_alike && !has(self, Ok(())) {
+            self.add_repeat(&of_base.plan)?;
+            self.plans_shared += 1;
+            self.screen.add(suspect);
+        } else {
+            self.waiting.push(suspect);
+        }
+        Ok(())
+    }
+
+    /// A failure in a witness's words, under its plan with the same luck or another.
+    fn failure_of_base(&self, witness: &Witness) -> Result<Option<Witness>, TriageError> {
+        let is_sought = |run: &Run| is_shown(witness.failure(), run);
+        let lucks = (0..LUCKS_MAX).map(|luck| reroll(&witness.plan, luck));
+        let plans = Vec::from_iter([witness.plan.clone()].into_iter().chain(lucks));
+        let runs = run_until(self.ready.base, &plans, RunMode::Once, |_, run| is_sought(run))?.runs;
+        let last = plans.into_iter().zip(runs).next_back();
+        Ok(last.and_then(|(plan, run)| Some(Witness { plan, run: run.filter(is_sought)? })))
+    }
+
+    /// Shrinks a failure of the base there, and adds its filter. One that is too fragile to vary gives none,
+    /// since nothing would be known of its probes.
+    fn learn(&mut self, of_base: &Witness, events_max: u64) -> Result<(), TriageError> {
+        let base = self.ready.base;
         let shrunk = analyse_within(base, &of_base.plan, events_max)?;
         if !shrunk.variations.is_decisive() {
             return Ok(());
         }
         let mut bug = KnownBug::learn(base, &shrunk)?;
-        bug.widen_to(base.catalog(), &of_base);
+        bug.widen_to(base.catalog(), of_base);
         if !self.known().contains(&&bug) {
             let plan = Lenient(self.change).adapted(&shrunk.plan)?;
             self.inherited.push(Receipt { plan, bug: Some(bug), failures: 0 });
@@ -348,20 +378,7 @@ impl Search<'_> {
     ) -> Result<Option<(ShrunkFailure, Attribution)>, TriageError> {
         // It may have fewer faults than the run on record.
         let on_base = run_all(self.ready.base, std::slice::from_ref(&witness.plan))?.runs;
-        // If the base's failure has a filter, which this one does not match, it may be of another bug.
-        let has_filter = |run: &Run| {
-            let matches = |bug: &&KnownBug| {
-                bug.receipt(self.ready.base.catalog(), &witness.plan, run).is_ok()
-            };
-            self.known().iter().any(matches)
-        };
-        let is_repeat = |base: &Run| {
-            repeats(&witness.run, base)
-                || (fails_alike(witness, base)
-                    && !has_filter(base)
-                    && !self.has_new_probes(witness))
-        };
-        if on_base.iter().flatten().any(is_repeat) {
+        if on_base.iter().flatten().any(|base| repeats(&witness.run, base)) {
             return self.add_repeat(&witness.plan).map(|()| None);
         }
         let catalog = self.ready.head.catalog();
@@ -431,16 +448,17 @@ impl Search<'_> {
     }
 
     fn repeats(&self) -> usize {
-        self.repeated.as_ref().map_or(0, |receipt| receipt.failures)
+        self.repeated.as_ref().map_or(0, |receipt| receipt.failures) - self.plans_shared
     }
 }
 
-/// Whether a run of a witness's plan fails in the same words, and after the same faults.
-fn fails_alike(Witness { plan, run }: &Witness, other: &Run) -> bool {
-    let Some((own, other)) = FailedRun::of(run).zip(FailedRun::of(other)) else { return false };
-    own.failure.kind != FailureKind::Nondeterminism
-        && is_shown(own.failure, other.run)
-        && plan.faults.iter().all(|fault| (fault.at <= own.at()) == (fault.at <= other.at()))
+/// Whether no fault is due between two failures of one plan.
+fn follow_the_same_faults(one: &Witness, other: &Witness) -> bool {
+    let faults_before = |Witness { plan, run }: &Witness| {
+        let at = FailedRun::of(run).expect("a witness has failed").at();
+        plan.faults.iter().filter(|fault| fault.at <= at).count()
+    };
+    faults_before(one) == faults_before(other)
 }
 
 /// The changed build, less the failures that have a receipt. Shrinking on it cannot slip from a new bug to an
