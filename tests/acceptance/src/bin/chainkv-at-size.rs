@@ -8,7 +8,7 @@ use std::process::ExitCode;
 
 /// Time five nodes with far more data than memory through a kill, a rebuild and a backup
 ///
-/// The exit status is 0 if the history is linearizable and no node ended by itself, 1 if not, and 2
+/// The exit status is 0 if every answer is right and no node ended by itself, 1 if not, and 2
 /// if the job could not be done.
 #[derive(Parser)]
 #[command(name = "chainkv-at-size")]

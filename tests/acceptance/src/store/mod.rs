@@ -73,6 +73,6 @@ pub fn audit(program: &Path, directory: &Path, schedule: &Schedule, rate: u32) -
 
 fn pool(cluster: &Cluster) -> Pool {
     let addresses = cluster.addresses().into_iter().map(|it| (it.ip().to_string(), it)).collect();
-    let nodes = Nodes { addresses, credentials: None, store: Store::Chainkv };
+    let nodes = Nodes { addresses, credentials: None, store: Store::Chainkv, ledger: None };
     Pool { nodes, keys: TRAFFIC_KEYS, connections: 4, gather: 1_000 }
 }

@@ -58,6 +58,10 @@ impl Node {
         Ok(())
     }
 
+    pub fn pid(&self) -> Option<u32> {
+        self.process.as_ref().map(|process| process.pid)
+    }
+
     pub fn signal(&self, signal: Signal) -> Result<()> {
         self.process.iter().for_each(|process| process.signal(signal));
         Ok(())

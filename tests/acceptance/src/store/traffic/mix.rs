@@ -60,8 +60,13 @@ impl Keys {
         if !is_write && self.rng.random_ratio(self.mix.cold_reads, 100) {
             return (self.rng.random_range(0..self.count), false);
         }
+        (self.by_rank(), is_write)
+    }
+
+    /// A key, which is likely to be a hot one.
+    pub fn by_rank(&mut self) -> u32 {
         let (rank, count) = (self.rng.sample(self.ranks) as u64 - 1, u64::from(self.count));
-        (((rank * (SCATTER % count) + self.hottest) % count) as u32, is_write)
+        ((rank * (SCATTER % count) + self.hottest) % count) as u32
     }
 }
 

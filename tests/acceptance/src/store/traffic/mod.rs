@@ -11,12 +11,16 @@
 //! tape       all that was sent and received
 //! figures    rates, latencies and outages, from a tape
 //! registers  whether a tape is linearizable
+//! ledger     the same traffic with transfers for writes
+//! balances   whether such a tape is right
 //! transfers  beside all that: transfers that are retried by ID, and a count of the money
 //! ```
 
+pub mod balances;
 #[cfg(feature = "etcd")]
 mod etcd;
 mod figures;
+mod ledger;
 mod mix;
 mod pool;
 pub mod registers;
@@ -26,6 +30,7 @@ mod timetable;
 pub mod transfers;
 
 pub use figures::Figures;
+pub use ledger::{Ids, Ledger};
 pub use mix::Mix;
 pub use pool::{Pool, Running};
 pub use session::{Nodes, Store};

@@ -3,7 +3,7 @@
 
 use super::mix::{Keys, Mix};
 use super::session::{Nodes, Session};
-use super::tape::{Access, Tape};
+use super::tape::{Access, Outcome, Tape};
 use super::timetable::{Pace, Timetable};
 use crate::store::record::Clock;
 use anyhow::{Context, Result, ensure};
@@ -25,6 +25,8 @@ pub(super) const RECONNECT_GAP: Duration = Duration::from_millis(100);
 /// Keys that are preloaded or read back at once.
 const CHORE_BATCH: usize = 500;
 const BULK_CONNECTIONS: usize = 40;
+/// One in this many confirmed transfers is sent again at the end.
+const REPEATED_EVERY: usize = 50;
 
 /// The clients of one store.
 #[derive(Clone, clap::Args)]
@@ -84,6 +86,41 @@ impl Pool {
         self.share_out(&keys, |client, keys| client.with(|session| session.preload(keys))).map(drop)
     }
 
+    /// Has a ledger record this many IDs, with transfers that move nothing.
+    pub fn preload_ids(&self, count: u32, clock: Clock) -> Result<()> {
+        let numbers: Vec<u32> = (0..count).collect();
+        let transfer = |&number: &u32| Access::transfer(0, 0, number.into(), -1);
+        self.share_out(&numbers, |client, numbers| {
+            client.exchange_all(numbers.iter().map(transfer).collect(), clock).map(drop)
+        })
+        .map(drop)
+    }
+
+    /// Sends a ledger's transfers again that are in doubt, and some that are not, so that each is known to
+    /// have been paid once.
+    pub fn settle(&self, tape: &mut Tape, clock: Clock) -> Result<()> {
+        let is_repeated = |&(place, access): &(usize, &Access)| match access.outcome {
+            Outcome::Unknown => access.is_write,
+            Outcome::Done => access.is_write && place % REPEATED_EVERY == 0,
+            _ => false,
+        };
+        let repeated = tape.accesses.iter().enumerate().filter(is_repeated);
+        let places = Vec::from_iter(repeated.map(|(place, _)| place as u32));
+        let answers = self.share_out(&places, |client, places| {
+            let again =
+                |&place| Access { outcome: Outcome::Unknown, ..tape.accesses[place as usize] };
+            let answers = client.exchange_all(places.iter().map(again).collect(), clock)?;
+            Ok(Vec::from_iter(places.iter().copied().zip(answers)))
+        })?;
+        for (place, again) in answers.into_iter().flatten() {
+            let first = &mut tape.accesses[place as usize];
+            if first.outcome != again.outcome {
+                (first.outcome, first.ended) = (again.outcome, again.ended);
+            }
+        }
+        Ok(())
+    }
+
     /// Begins to offer traffic. Writes that an earlier run left in doubt must have settled.
     pub fn start(&self, mix: &Mix, clock: Clock) -> Result<Running> {
         let (run, began) = (fastrand::u32(1..), clock.micros());
@@ -96,7 +133,11 @@ impl Pool {
         let reads_first = mix.reads_first;
         for number in 0..self.size() {
             let mut keys = Keys::new(mix, self.keys, run)?;
+            let is_ledger = self.nodes.ledger.is_some();
             let access = move |number| match keys.draw() {
+                (key, true) if is_ledger => {
+                    Access::transfer(key, keys.by_rank(), number, pace.due(number))
+                }
                 (key, true) => Access::write(key, u64::from(run) << 32 | number, pace.due(number)),
                 (key, false) => Access::read(key, pace.due(number)),
             };
@@ -120,13 +161,15 @@ impl Pool {
     /// Adds to a tape a last read of every key that it writes, or of all keys.
     pub fn read_back(&self, tape: &mut Tape, clock: Clock, all: bool) -> Result<()> {
         let mut is_wanted = vec![all; self.keys as usize];
-        tape.accesses.iter().for_each(|it| is_wanted[it.key as usize] |= it.is_write);
+        for write in tape.accesses.iter().filter(|access| access.is_write) {
+            is_wanted[write.key as usize] = true;
+            if self.nodes.ledger.is_some() {
+                is_wanted[write.payee() as usize] = true;
+            }
+        }
         let keys: Vec<u32> = (0..self.keys).filter(|&key| is_wanted[key as usize]).collect();
         let batches = self.share_out(&keys, |client, keys| {
-            let mut batch: Vec<_> = keys.iter().map(|&key| Access::read(key, -1)).collect();
-            client.exchange(&mut batch, clock)?;
-            let is_whole = batch.iter().all(Access::is_answered);
-            if is_whole { Ok(batch) } else { Err(io::Error::other("reads are refused")) }
+            client.exchange_all(keys.iter().map(|&key| Access::read(key, -1)).collect(), clock)
         })?;
         tape.accesses.extend(batches.into_iter().flatten());
         Ok(())
@@ -222,6 +265,13 @@ impl Client {
         let now = clock.micros();
         batch.iter_mut().for_each(|it| it.ended = it.ended.min(now));
         result
+    }
+
+    /// Fails unless every one is answered.
+    fn exchange_all(&mut self, mut batch: Vec<Access>, clock: Clock) -> io::Result<Vec<Access>> {
+        self.exchange(&mut batch, clock)?;
+        let is_whole = batch.iter().all(Access::is_answered);
+        if is_whole { Ok(batch) } else { Err(io::Error::other("commands are refused")) }
     }
 
     fn with(&mut self, work: impl FnOnce(&mut dyn Session) -> io::Result<()>) -> io::Result<()> {

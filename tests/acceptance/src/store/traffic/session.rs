@@ -1,5 +1,6 @@
 //! One connection to one node. It never repeats an operation.
 
+use super::ledger::{Ledger, Teller};
 use super::mix::{key_name, value};
 use super::tape::{Access, Outcome};
 use crate::store::record::{Clock, Reply};
@@ -30,6 +31,9 @@ pub struct Nodes {
     /// What they run
     #[arg(long, value_enum, default_value_t = Store::Chainkv)]
     pub store: Store,
+    /// If there is one, the keys are its accounts.
+    #[arg(skip)]
+    pub ledger: Option<Ledger>,
 }
 
 /// A node's name, as its certificate has it, and where that leads.
@@ -56,6 +60,9 @@ pub trait Session {
 impl Nodes {
     pub(super) fn open(&self, node: usize, timeout: Duration) -> io::Result<Box<dyn Session>> {
         Ok(match self.store {
+            Store::Chainkv if let Some(ledger) = self.ledger => {
+                Box::new(Teller(self.connect(node, timeout)?, ledger))
+            }
             Store::Chainkv => Box::new(self.connect(node, timeout)?),
             #[cfg(feature = "etcd")]
             Store::Etcd => Box::new(super::etcd::Etcd::open(self.addresses[node].1, timeout)?),
@@ -82,11 +89,7 @@ impl Session for Connection {
             match (self.receive()?, access.is_write) {
                 (Reply::Status(ok), true) if ok == "OK" => access.outcome = Outcome::Done,
                 (Reply::Bulk(value), false) => access.found(value.as_deref().map(str::as_bytes)),
-                (Reply::Error(text), true) if text.starts_with("UNKNOWN ") => {}
-                (Reply::Error(text), _) if text.starts_with("UNAVAILABLE ") => {
-                    access.outcome = Outcome::Refused;
-                }
-                _ => access.outcome = Outcome::Garbled,
+                (other, _) => access.failed_with(&other),
             }
             access.ended = clock.micros();
         }
@@ -94,8 +97,24 @@ impl Session for Connection {
     }
 
     fn preload(&mut self, keys: &[u32]) -> io::Result<()> {
-        let pairs = keys.iter().flat_map(|&key| [key_name(key), value(key, 0)]);
-        self.send(&[std::iter::once("MSET".into()).chain(pairs).collect()])?;
+        self.set_all(keys.iter().map(|&key| [key_name(key), value(key, 0)]))
+    }
+}
+
+impl Access {
+    /// Notes a reply that is not the one that was hoped for.
+    pub(super) fn failed_with(&mut self, reply: &Reply) {
+        self.outcome = match reply {
+            Reply::Error(text) if self.is_write && text.starts_with("UNKNOWN ") => Outcome::Unknown,
+            Reply::Error(text) if text.starts_with("UNAVAILABLE ") => Outcome::Refused,
+            _ => Outcome::Garbled,
+        };
+    }
+}
+
+impl Connection {
+    pub(super) fn set_all(&mut self, pairs: impl Iterator<Item = [String; 2]>) -> io::Result<()> {
+        self.send(&[std::iter::once("MSET".into()).chain(pairs.flatten()).collect()])?;
         match self.receive()? {
             Reply::Status(_) => Ok(()),
             other => Err(io::Error::other(format!("MSET gave {other:?}"))),
