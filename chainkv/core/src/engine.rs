@@ -256,6 +256,9 @@ pub trait View: Keys + Send + Sync {
     /// Roughly the size of its files.
     fn file_bytes(&self) -> u64;
 
+    /// How many bytes its engine has written to tables by now, which goes on rising after the view is made.
+    fn written_bytes(&self) -> u64;
+
     /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read most of the data.
     fn count(&self) -> Result<u64, StorageError>;
 

@@ -38,6 +38,7 @@ pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub settings: Settings,
     pub next_number: AtomicU64,
+    pub written_bytes: AtomicU64,
     origin: u64,
     cache: Cache,
     /// Those whose pins are gone. `None` once the engine is gone too.
@@ -59,7 +60,8 @@ impl Drop for Pin {
 impl Files {
     pub fn new(disk: Arc<dyn Disk>, settings: Settings, origin: u64) -> Arc<Files> {
         let (cache, unneeded) = (Cache::new(settings.cache_bytes as usize), Some(vec![]).into());
-        Arc::new(Files { disk, settings, next_number: 0.into(), origin, cache, unneeded })
+        let (next_number, written_bytes) = Default::default();
+        Arc::new(Files { disk, settings, next_number, written_bytes, origin, cache, unneeded })
     }
 
     /// A file must have only one pin.

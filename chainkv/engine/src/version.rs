@@ -10,6 +10,7 @@ use bytes::Bytes;
 use chainkv_core::engine::{FileInfo, Keys, RESERVED_KEYS, StorageError, View, Visit};
 use reprise_host::DiskError;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 /// A copy shares the runs, so it costs the same at any size. No run is empty.
 #[derive(Clone)]
@@ -65,6 +66,10 @@ impl View for Version {
 
     fn file_bytes(&self) -> u64 {
         self.runs().map(|run| run.bytes).sum()
+    }
+
+    fn written_bytes(&self) -> u64 {
+        self.files.written_bytes.load(Ordering::Relaxed)
     }
 
     /// The oldest run knows its count, so only the keys of the others are looked up.

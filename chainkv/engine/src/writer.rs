@@ -9,6 +9,7 @@ use chainkv_core::codec::{self, Encode};
 use chainkv_core::engine::{FileInfo, RESERVED_KEYS};
 use reprise_host::{DiskError, File};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 /// A file is synced whenever this much has been added. One sync of hundreds of megabytes at its end
@@ -49,6 +50,7 @@ impl Output {
             return Err(DiskError::Full.into());
         }
         self.file.write(self.written, &self.buffer)?;
+        self.pin.files.written_bytes.fetch_add(self.buffer.len() as u64, Ordering::Relaxed);
         self.hasher.update(&self.buffer);
         self.written = self.size();
         self.buffer.clear();

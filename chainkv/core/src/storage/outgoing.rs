@@ -3,7 +3,8 @@
 //! A loan holds a view, so merges remove none of its files. It lives only in memory: a borrower that
 //! is lent a later checkpoint instead keeps the files that the two have in common.
 //!
-//! A copy would take all of a disk, so its chunks wait while this node's clients do.
+//! A copy would take all of a disk, so its chunks wait while this node's clients do. It has a floor all
+//! the same, which rises with the load.
 
 use super::Store;
 use super::summary::{Owner, Summary};
@@ -28,6 +29,9 @@ const TICK_BYTES_MIN: u64 = 8 << 20;
 /// So is this much for each byte of log. The head keeps writes to half of a rebuild's rate, so
 /// otherwise the two would slow each other down.
 const BYTES_FOR_LOGGED_BYTE: u64 = 4;
+/// And this much for each byte of new tables. A loan keeps the files that those replace, and ends if they
+/// take too much room. The next loan has other files, so a copy that merges outran would never end.
+const BYTES_FOR_MERGED_BYTE: u64 = 2;
 
 /// All of a snapshot but its tables.
 pub(crate) struct Catalog {
@@ -70,6 +74,8 @@ pub(super) struct Loans {
     /// What has been lent, and applied of the log, in this tick.
     lent_bytes: u64,
     pub(super) logged_bytes: u64,
+    /// What the engine had written when the tick began.
+    written_before: u64,
 }
 
 impl Store {
@@ -113,8 +119,15 @@ impl Store {
         host: &mut dyn Host,
         are_clients_waiting: impl Fn(&mut dyn Host) -> bool,
     ) {
-        let Loans { waiting, lent_bytes, logged_bytes, .. } = &mut self.loans;
-        let least = TICK_BYTES_MIN + BYTES_FOR_LOGGED_BYTE * *logged_bytes;
+        let Loans { waiting, lent_bytes, logged_bytes, written_before, .. } = &mut self.loans;
+        if waiting.is_empty() {
+            return;
+        }
+        // An installed snapshot's engine counts from zero.
+        let merged_bytes = self.table.view().written_bytes().saturating_sub(*written_before);
+        let least = TICK_BYTES_MIN
+            + BYTES_FOR_LOGGED_BYTE * *logged_bytes
+            + BYTES_FOR_MERGED_BYTE * merged_bytes;
         while let Some(Request { to, view, table, offset, length, verify }) =
             waiting.pop_front_if(|_| *lent_bytes < least || !are_clients_waiting(host))
         {
@@ -202,6 +215,7 @@ impl Store {
 
     pub(crate) fn tick_loans(&mut self, host: &mut dyn Host) {
         (self.loans.lent_bytes, self.loans.logged_bytes) = (0, 0);
+        self.loans.written_before = self.table.view().written_bytes();
         for to in (0..PARTIES as u8).map(NodeId) {
             let Some(loan) = &mut self.loans.open[to.index()] else { continue };
             loan.idle_ticks += 1;

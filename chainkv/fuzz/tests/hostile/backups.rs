@@ -139,6 +139,35 @@ fn a_copy_gives_way_to_waiting_clients_but_does_not_stop() {
     assert_copy_gives_way(0);
 }
 
+#[test]
+fn a_copy_that_gives_way_still_outruns_the_merges() {
+    let mut rig = Rig::serving(Settings { checkpoint_keys: 32, ..Settings::default() });
+    let [waiting, writer] = [(); 2].map(|()| rig.log_in());
+    let (backup, value) = (rig.connect_to(0, Some(NodeId(4))), "v".repeat(50_000));
+    for key in 0..32 {
+        let set = format!("*3\r\n$3\r\nSET\r\n$2\r\n{key:02}\r\n$50000\r\n{value}\r\n");
+        assert_eq!(rig.ask(writer, &set), "+OK\r\n");
+    }
+    rig.wait(Span::secs(1));
+    let mut tables = rig.disks()[0].files().into_iter().filter(|file| file.1.len() > MEBIBYTE + 16);
+    let table = tables.find_map(|(name, _)| FileId::from_name(&name)).unwrap();
+    assert_eq!([(); 2].map(|()| fetch_chunks(&mut rig, backup, table)), [15, 16]);
+
+    // This client's request is lost, and it waits until that is sent again.
+    rig.partition(true);
+    assert_eq!(rig.ask(waiting, "GET 00\n"), "");
+    rig.partition(false);
+    rig.wait(Span::millis(250));
+    assert_eq!(fetch_chunks(&mut rig, backup, table), 8);
+    // A few bytes of log, which are merged with the long values between them.
+    let pairs = String::from_iter((0..32).map(|key| format!(" {key:02}x v")));
+    for _ in 0..8 {
+        assert_eq!(rig.ask(writer, &format!("MSET{pairs}\n")), "+OK\r\n");
+    }
+    assert!(rig.hear(backup).len() / MEBIBYTE >= 3);
+    assert_eq!(rig.ask(waiting, ""), "");
+}
+
 /// A known issue.
 #[test]
 #[should_panic(expected = "it does not give way")]

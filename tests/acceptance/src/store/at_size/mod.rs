@@ -164,7 +164,7 @@ impl Trial {
             ("cache_bytes", memory / 4),
             ("checkpoint_bytes", memory / 32),
             ("checkpoint_keys", memory / 8192),
-            ("client_bytes", memory / 16),
+            ("client_bytes", (memory / 16).max(8 << 20)),
             ("log_retain_bytes", memory),
         ];
         fs::create_dir_all(&self.directory)?;
