@@ -21,6 +21,7 @@ mod member_ahead;
 mod narrow_links;
 mod nemesis;
 mod network;
+mod overtaken_recoveries;
 mod overwrites;
 mod random;
 mod replacements;
