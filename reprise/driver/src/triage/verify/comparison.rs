@@ -10,7 +10,6 @@ use crate::triage::difference::shows;
 use crate::triage::failed_run::{are_probes_known, probes};
 use crate::triage::origin::is_same_run;
 use crate::triage::parallel::run_all;
-use crate::triage::vary::names_code;
 use crate::triage::{Counts, Difference, FailureType, Oracle, Pair, TriageError, compare};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan};
 use std::collections::{BTreeMap, BTreeSet};
@@ -238,11 +237,11 @@ impl<'a> Comparison<'a> {
         let is_counted =
             |new: &Observed| new.failure_type().is_some_and(|it| !others.contains_key(&it));
         let mut counts = Counts::default();
-        for Trial { before, after, .. } in
-            self.trials[1..].iter().filter(|trial| !names_code(&trial.plan))
-        {
+        for Trial { before, after, .. } in &self.trials[1..] {
             counts.add(before.as_ref().map(is_catch), after.as_ref().map(is_counted));
         }
+        let catches = self.trials.iter().filter(|trial| trial.is_catch());
+        let catches = catches.filter(|trial| !names_code(&trial.plan));
         let is_identified = self.original.is_some();
         let unchecked_property = self.unchecked_property();
         let is_proven =
@@ -256,6 +255,8 @@ impl<'a> Comparison<'a> {
             is_identified,
             unchecked_property,
             changed_check: None,
+            has_same_conduct: false,
+            catches: catches.take(CATCHES_NEEDED).map(|trial| trial.plan.clone()).collect(),
             was_stopped: false,
             before,
             after: self.tally(|trial| &trial.after, is_counted),
@@ -263,7 +264,7 @@ impl<'a> Comparison<'a> {
             counterexample: against.or(doubtful),
             fails_in_the_same_runs: self.fails_in_the_same_runs(),
             stretched: 0,
-            unswept: 0,
+            unswept: None,
             seeds: 0,
             rerun: 0,
             others,
