@@ -137,6 +137,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Making the history checks exact](exact-history-checks.md)
 - [Why the clean store failed hunts](cleaning-the-store.md)
 - [What a million seeds found in it](explaining-the-clean-hunts.md)
+- [Two failures that nobody had traced](two-untraced-failures.md)
 
 ## Other teams' systems
 

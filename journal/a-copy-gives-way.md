@@ -33,8 +33,18 @@ Three runs of each, alternately:
 A rebuild's phase begins with a kill, which breaks that node's connections. With no limit on the disk, about as many failed: 261 before and 328 after, against 242 to 318 above.
 That one pair of runs took 3.0 and 4.3 s for the rebuild, and 4.7 and 3.8 s for the backup. Every history was linearizable.
 
+## A floor that outruns merges
+
+The floor above ended every copy only if the loan lasted. A loan keeps the files that merges replace, and ends once they take half of the free room. The next loan has other files.
+At 12 TB under 24,000 transfers a second, merges write at least 105 MB/s by the model, and the floor was 39 MB/s. So files would be replaced faster than they were copied, and a copy might never end.
+
+A lender now also lends twice what its engine has written in the tick. While a whole copy is made, merges then rewrite at most half as much, and a copy that moves to a later loan has at most half left.
+`a_copy_that_gives_way_still_outruns_the_merges` fails without that.
+
+A floor of a quarter of the disk's time was considered. It would not tell a copy that fills a link from one that harms nobody, and it bears no relation to what keeps a copy from ending.
+
 ## What remains
 
 - Clients still feel a copy, since it gives way only once they wait. The steady p50 was about 10 ms.
 - A lender that has no clients of its own does not give way.
-- Clients that wait for any other reason slow a copy too. At the least rate, 12 TB take about four days.
+- Clients that wait for any other reason slow a copy too. If they only read, 12 TB then take about four days.
