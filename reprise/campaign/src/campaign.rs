@@ -173,6 +173,9 @@ pub struct Goal {
     /// The lists of that table which the user's own profile replaces.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub own_report_lists: BTreeSet<String>,
+    /// The properties that it names, if it replaces that list. Earlier versions did not record them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub own_properties: Option<Vec<String>>,
     /// The build from before a change, if only what that change brought is to count.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub base: Option<BuildId>,
@@ -219,6 +222,7 @@ impl Goal {
             ignored_by_profile: Vec::new(),
             reference_report: Reporting::default(),
             own_report_lists: BTreeSet::new(),
+            own_properties: None,
             base: None,
             gate: GateTerms::default(),
             first: false,

@@ -54,8 +54,19 @@ impl Goal {
     /// anything else is ignored.
     pub fn read_reports(&mut self, reference: Reporting) {
         self.own_report_lists = Profile::report_table(&self.profile).keys().cloned().collect();
-        self.ignored_by_profile = Profile::reporting(&self.profile).ignore;
+        let Reporting { properties, ignore } = Profile::reporting(&self.profile);
+        self.own_properties = self.own_report_lists.contains(PROPERTIES).then_some(properties);
+        self.ignored_by_profile = ignore;
         self.reference_report = reference;
+    }
+
+    /// Whether its runs are known to check this property. It reads no profile, so a farm can ask.
+    pub fn checks(&self, property: &str) -> bool {
+        let named = match self.own_report_lists.contains(PROPERTIES) {
+            true => self.own_properties.as_ref(),
+            false => Some(&self.reference_report.properties),
+        };
+        named.is_some_and(|named| named.is_empty() || named.iter().any(|name| name == property))
     }
 
     /// What its runs report.

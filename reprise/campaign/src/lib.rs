@@ -10,6 +10,7 @@
 mod batch;
 mod campaign;
 mod compared;
+mod discovery;
 mod error;
 mod excuse;
 mod finding;
@@ -31,6 +32,7 @@ mod verdict;
 pub use batch::{Analysis, Batch, Example};
 pub use campaign::{Campaign, CampaignId, CampaignStatus, Goal, Mode, ParseCampaignError, Profile};
 pub use compared::{GateTerms, keep_comparisons};
+pub use discovery::{Discoveries, Milestones};
 pub use error::Error;
 pub use excuse::Excuse;
 pub use finding::{Declaration, EarlierFinding, Finding, IgnoredFinding, Label, StoredFinding};

@@ -36,6 +36,16 @@ pub fn percent(share: f64) -> String {
     }
 }
 
+/// Lines in order, such as `3-5, 9`, with this dash.
+pub fn ranges(lines: &[u32], dash: char) -> String {
+    let range = |run: &[u32]| match run {
+        [first, .., last] => format!("{first}{dash}{last}"),
+        _ => run[0].to_string(),
+    };
+    Vec::from_iter(lines.chunk_by(|line, next| line.checked_add(1) == Some(*next)).map(range))
+        .join(", ")
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -1,7 +1,7 @@
 //! Statistics over many seeds. Two tallies can be added, so threads and workers each keep their
 //! own.
 
-use crate::{Gap, GapExample, Gaps};
+use crate::{Discoveries, Gap, GapExample, Gaps, Milestones};
 use reprise_driver::runner::{MISMATCH, Run};
 use reprise_driver::triage::FailureType;
 use reprise_plan::{GuidedRun, Outcome, Seed};
@@ -86,6 +86,9 @@ pub struct Totals {
     /// What each specialist, and each other source of short runs, cost and found.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub specialists: BTreeMap<String, Yield>,
+    /// How [`Totals::discoveries`] has grown, if totals have been added in order.
+    #[serde(default, skip_serializing_if = "Milestones::is_empty")]
+    pub milestones: Milestones,
     /// The summary of the first of the [`GuidedTotals::planner_crashes`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub planner_crash: Option<String>,
@@ -324,6 +327,12 @@ impl Totals {
         self.seeds_checked + self.guided.seeds
     }
 
+    /// The short runs, and those that showed something new.
+    pub fn discoveries(&self) -> Discoveries {
+        let new = self.specialists.values().map(|own| own.new_plans).fold(0, u64::saturating_add);
+        Discoveries { runs: self.guided.runs, new }
+    }
+
     /// A process keeps its memory, so the seeds that follow there show the same peak.
     fn add_peak(&mut self, bytes: u64, seed: Option<Seed>) {
         if bytes > self.peak_memory {
@@ -333,6 +342,7 @@ impl Totals {
 
     /// Adds the totals of other seeds.
     pub fn add(&mut self, other: &Totals) {
+        let discovered = self.discoveries();
         self.seeds_checked += other.seeds_checked;
         self.begun_until = self.begun_until.max(other.begun_until);
         self.seeds_failed += other.seeds_failed;
@@ -352,6 +362,7 @@ impl Totals {
         self.gaps.add(&other.gaps);
         add_by_name(&mut self.specialists, &other.specialists, Yield::add);
         keep_first(&mut self.specialists, Yield::NAMES_MAX);
+        self.milestones.add(&other.milestones, [discovered, self.discoveries()]);
         self.planner_crash = self.planner_crash.take().or_else(|| other.planner_crash.clone());
         self.slowest_run = self.slowest_run.max(other.slowest_run);
         self.add_peak(other.peak_memory, other.peak_memory_seed);

@@ -8,8 +8,8 @@ use anyhow::{Context as _, Result, bail};
 use reprise_campaign::{Declaration, Finding, Goal, IgnoredFinding, SeedRange, StoredFinding};
 use reprise_driver::runner::{Build, RunError, Runner};
 use reprise_driver::triage::{
-    Allowance, FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing, TriageError,
-    analyse,
+    Allowance, BuildOracle, FailureType, FindingId, KnownBug, Oracle, ShrunkFailure, Standing,
+    TriageError, analyse,
 };
 use reprise_plan::{DeclaredBug, Plan};
 use std::collections::BTreeMap;
@@ -71,8 +71,17 @@ pub fn ignored_findings(
 /// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
 /// Returns the CPU time of those runs.
 pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<Duration> {
+    add_declared_bugs_by(goal, build, jobs.oracle(build)?)
+}
+
+/// The same, with this oracle of the build.
+pub fn add_declared_bugs_by(
+    goal: &mut Goal,
+    build: &Build,
+    oracle: BuildOracle,
+) -> Result<Duration> {
     let allowance = Arc::new(Allowance::default());
-    let oracle = jobs.oracle(build)?.within(allowance.clone());
+    let oracle = oracle.within(allowance.clone());
     let mut present = Vec::new();
     for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
         let mut declare = |symptom: &str, not_reproduced| {

@@ -12,6 +12,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+static INTERRUPTED: OnceLock<Arc<AtomicBool>> = OnceLock::new();
+
 /// The `--jobs` option.
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Jobs {
@@ -21,6 +23,11 @@ pub struct Jobs {
 }
 
 impl Jobs {
+    /// So many cores.
+    pub fn of(count: u16) -> Jobs {
+        Jobs { jobs: Some(count) }
+    }
+
     /// The number of cores.
     pub fn count(self) -> usize {
         let all_cores = || std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -36,12 +43,16 @@ impl Jobs {
 /// A flag that Ctrl-C sets from now on, instead of ending the process. A repeated signal does no
 /// more than the first, since `timeout` and `cargo` send each twice.
 pub fn interrupted() -> Result<Arc<AtomicBool>> {
-    static INTERRUPTED: OnceLock<Arc<AtomicBool>> = OnceLock::new();
     if let Some(flag) = INTERRUPTED.get() {
         return Ok(Arc::clone(flag));
     }
     let flag = interrupted_from_now()?;
     Ok(Arc::clone(INTERRUPTED.get_or_init(|| flag)))
+}
+
+/// Has signals still end this process, which belongs to a worker and has nothing to save.
+pub fn leave_signals_alone() {
+    INTERRUPTED.get_or_init(Arc::default);
 }
 
 /// A flag that only a later Ctrl-C sets.

@@ -7,6 +7,7 @@ mod answer;
 mod build_choice;
 mod campaign_choice;
 mod commands;
+mod commits;
 mod context;
 mod evidence;
 mod farm;
@@ -16,6 +17,7 @@ mod installation;
 mod jobs;
 mod kept_runs;
 mod lines;
+mod planted;
 mod precedent_choice;
 mod profile;
 mod search_choice;
@@ -49,7 +51,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    reprise_farm::worker::run_helper_if_asked();
+    reprise_farm::worker::run_helper_if_asked(farm::GATEKEEPER);
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return reject_arguments(&error),

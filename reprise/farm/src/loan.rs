@@ -4,7 +4,7 @@ use crate::api::{Client, LentRun, LoanReply, LoanRequest, LoanTerms, ORDER_BYTES
 use reprise_driver::runner::{BuildId, Run, RunError};
 use reprise_driver::triage::{Lender, RunMode};
 use reprise_plan::{FailureKind, Plan};
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 use std::time::{Duration, Instant};
 
@@ -12,8 +12,11 @@ use std::time::{Duration, Instant};
 const POLL: Duration = Duration::from_millis(100);
 /// The same in an outage, and while none are wanted.
 const SLOW_POLL: Duration = Duration::from_secs(1);
-/// The cores are given back when no run has been under way for this long.
+/// Cores are given back when the borrower has had no use for them for this long.
 const IDLE_MAX: Duration = Duration::from_secs(2);
+/// A borrower starts no more runs than it has cores, so it cannot tell how many it could use. It asks for so
+/// many for each run that it has lately had under way.
+const CORES_PER_RUN: usize = 3;
 /// The borrower repeats one lent run in so many, more of the first, and the first of each worker. Its one
 /// core must keep up with the most helpers that it can have.
 const REPEAT_EVERY: u64 = 2 * LoanTerms::CORES_MAX as u64;
@@ -44,7 +47,8 @@ struct State {
     lent: usize,
     lent_busy: usize,
     under_way: usize,
-    last_used: Option<Instant>,
+    /// The most runs that have been under way since the farm was last told.
+    peak: usize,
     orders: u64,
     /// The runs that the farm has made, and their CPU time.
     borrowed: (u64, Duration),
@@ -85,6 +89,12 @@ impl Loan {
     fn change(&self, change: impl FnOnce(&mut State)) {
         change(&mut self.state());
         self.changed.notify_all();
+    }
+
+    fn take_peak(&self) -> usize {
+        let mut state = self.state();
+        let under_way = state.under_way;
+        std::mem::replace(&mut state.peak, under_way)
     }
 
     /// Waits for a core. Gives a number for the order if it is a lent one.
@@ -169,11 +179,13 @@ impl Lender for Loan {
         mode: RunMode,
         here: &mut dyn FnMut() -> Result<Run, RunError>,
     ) -> Result<Run, RunError> {
-        self.state().under_way += 1;
+        self.change(|state| {
+            state.under_way += 1;
+            state.peak = state.peak.max(state.under_way);
+        });
         let run =
             self.run_on_any_core(&Order { build: build.clone(), plan: plan.clone(), mode }, here);
-        let mut state = self.state();
-        (state.under_way, state.last_used) = (state.under_way - 1, Some(Instant::now()));
+        self.state().under_way -= 1;
         run
     }
 }
@@ -190,11 +202,14 @@ impl Drop for Loan {
 /// Tells the farm how many cores are wanted, until the loan is dropped.
 fn keep_open(loan: &Weak<Loan>, client: &Client, cores: Cores, open: impl Fn()) {
     let (began, mut said) = (Instant::now(), None::<(u32, Instant)>);
+    let mut peaks = VecDeque::new();
     open();
     while let Some(loan) = loan.upgrade() {
-        let State { under_way, last_used, .. } = *loan.state();
-        let is_used = under_way > 0 || last_used.is_some_and(|it| it.elapsed() < IDLE_MAX);
-        let wanted = if is_used && began.elapsed() >= cores.after { cores.wanted } else { 0 };
+        peaks.push_back((Instant::now(), loan.take_peak()));
+        peaks.retain(|(at, _)| at.elapsed() < IDLE_MAX);
+        let useful = CORES_PER_RUN * peaks.iter().map(|&(_, peak)| peak).max().unwrap_or(0);
+        let wanted =
+            if began.elapsed() >= cores.after { cores.wanted.min(useful as u32) } else { 0 };
         if wanted == 0 && said.is_some_and(|(cores, at)| cores == 0 && at.elapsed() < SLOW_POLL) {
             drop(loan);
             std::thread::sleep(POLL / 4);
@@ -317,8 +332,7 @@ fn known_issue_a_loan_is_found_behind_a_balancer_over_a_slow_network() {
 }
 
 #[test]
-#[should_panic(expected = "cores for one run")]
-fn known_issue_a_borrower_asks_for_all_its_cores_while_it_makes_one_run_at_a_time() {
+fn a_borrower_asks_for_few_cores_while_it_makes_one_run_at_a_time() {
     use crate::fixtures::{TestDatabase, fake, serve};
     let (database, key) = (TestDatabase::sqlite(), crate::api::Key::random());
     let (_coordinator, client) = serve(&database);
@@ -330,5 +344,5 @@ fn known_issue_a_borrower_asks_for_all_its_cores_while_it_makes_one_run_at_a_tim
         (0..600).take_while(|_| jobs() == 0).for_each(|_| std::thread::sleep(POLL));
         Err(RunError::DiffersElsewhere)
     });
-    assert!(jobs() < 8, "it asks for {} cores for one run", jobs());
+    assert!((1..8).contains(&jobs()), "it asks for {} cores for one run", jobs());
 }

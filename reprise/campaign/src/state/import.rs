@@ -37,6 +37,9 @@ pub struct Import {
     /// As in [`Origin::silent_leases`].
     #[serde(default)]
     pub silent_leases: u64,
+    /// Whether all its failures have been compared with its base there.
+    #[serde(default)]
+    pub is_compared: bool,
 }
 
 /// Where an imported campaign came from.
@@ -86,7 +89,16 @@ impl State {
     /// is then kept beside the new one, which does not count as finished.
     pub fn import(&self, import: Import, origin: &Origin) -> Result<Campaign, Error> {
         let Import {
-            build_id, catalog, goal, checked, tally, mut findings, rechecks, plans, ..
+            build_id,
+            catalog,
+            goal,
+            checked,
+            tally,
+            mut findings,
+            rechecks,
+            plans,
+            is_compared,
+            ..
         } = import;
         // A coordinator reads no profile, so its migration lists whatever an old recheck saw.
         findings.retain(|(it, seeds)| !seeds.is_empty() || goal.selects(&it.failure));
@@ -161,12 +173,18 @@ impl State {
             self.set_origin(id, &Origin { status: CampaignStatus::Running, ..origin.clone() })?;
             self.forget_conclusion(id)?;
         }
-        let compared = Vec::from_iter(self.findings(id)?.into_iter().map(|it| it.finding));
-        keep_comparisons(&compared, &mut findings);
+        // A comparison that was made here may have been of fewer failures.
+        if !is_compared {
+            let compared = Vec::from_iter(self.findings(id)?.into_iter().map(|own| own.finding));
+            keep_comparisons(&compared, &mut findings);
+        }
         self.replace_findings_and(id, &findings, || {
             self.forget_results(id)?;
             self.insert_batch(id, &batch)
         })?;
+        if is_compared && origin.status == CampaignStatus::Finished {
+            self.conclude(id)?;
+        }
         self.set_origin(id, &origin)?;
         self.campaign(id)
     }

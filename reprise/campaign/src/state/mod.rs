@@ -142,7 +142,8 @@ impl State {
         Ok(statement.query_map(parameters, read)?.collect::<Result<_, _>>()?)
     }
 
-    fn folder(&self, campaign: CampaignId) -> PathBuf {
+    /// Where a campaign's files are kept.
+    pub fn folder(&self, campaign: CampaignId) -> PathBuf {
         self.directory.join("campaigns").join(campaign.to_string())
     }
 }

@@ -2,24 +2,26 @@
 
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
+use crate::commits::UneditedTree;
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
-use crate::gate::{self, Base, UneditedTree};
+use crate::gate::{self, Base};
 use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
-use crate::lines::{self, Changes};
+use crate::lines::{self, Changes, Lines};
 use crate::precedent_choice::PrecedentChoice;
 use crate::profile::{self, ProfileChoice};
 use crate::search_choice::SearchChoice;
 use crate::show::{self, Detail, ProgressView, note};
 use crate::{Answer, Context, Exit, subject};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_campaign::guided::{CorpusFile, Entry, read_precedents};
+use reprise_campaign::guided::{Entry, read_precedents};
 use reprise_campaign::recheck::LocalRechecker;
 use reprise_campaign::{
-    Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State, Verdict,
+    Campaign, CampaignId, Goal, Mode, Origin, Profile, Report, Resources, SeedRange, State,
+    StoredFinding, Verdict,
 };
 use reprise_driver::runner::{Build, Runner};
-use reprise_farm::api::{Client, Error, Key, Priority, Source, Status, Submission};
+use reprise_farm::api::{Client, Error, GateRequest, Key, Priority, Source, Status, Submission};
 use reprise_plan::{Catalog, Seed};
 use std::num::NonZero;
 use std::path::PathBuf;
@@ -56,7 +58,7 @@ pub struct Args {
     #[arg(long, value_name = "FINDING", value_delimiter = ',')]
     ignore: Vec<String>,
     /// Fail only for the bugs that this git revision, or this earlier build, does not have
-    #[arg(long, value_name = "REV|BUILD", conflicts_with_all = ["resume", "detach", "background"])]
+    #[arg(long, value_name = "REV|BUILD", conflicts_with_all = ["resume", "background"])]
     base: Option<String>,
     #[command(flatten)]
     gate: gate::Options,
@@ -149,7 +151,11 @@ pub fn run(cx: &Context, mut args: Args) -> Result<Answer> {
 
 fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     let (state, farm) = (cx.state()?, args.farm.connect()?.map(|farm| farm.remembered_by(cx)));
-    let summary = |id| show::summary(cx, &state, (&Report::read(&state, id)?, None), &args.detail);
+    let summary = |id| {
+        let report = Report::read(&state, id)?;
+        let lines = farm.as_ref().and_then(|farm| lines_from(farm, &report));
+        show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
+    };
     let compare = |id| compare(cx, &state, id, farm.as_ref(), args.jobs);
     match (&args.resume, &farm) {
         (Some(name), None) => {
@@ -180,7 +186,9 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         !args.follow || !Source::branch_of(&source).is_empty(),
         "--follow needs a build of a branch: commit and push all changes, or give --branch and --commit"
     );
-    let (goal, build, catalog, declarations_cpu) = prepare(cx, args)?;
+    let to_ignore = args.ignore.iter().map(|name| subject::find(cx, name, None, &args.farm));
+    let to_ignore = to_ignore.collect::<Result<Vec<_>>>().context("--ignore")?;
+    let (mut goal, build, catalog) = prepare(cx, args)?;
     // The working tree may have changed while it was compiled.
     let brief = |it: &Source| (it.commit.id.clone(), it.is_modified);
     let now = read_source()?.as_ref().map(brief);
@@ -189,81 +197,111 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         source.is_standing = args.follow;
         args.source.add_tip(source, &args.build)?;
     }
-    if let Some(farm) = farm.as_ref().filter(|_| args.detach || args.background) {
-        let (_, status) = submit(cx, farm, args, (&goal, &build, &catalog), source)?;
-        return Ok(show::farm::detached(cx, &farm.url, &status));
-    }
-    let hunt = |goal: &Goal| {
-        let Some(farm) = &farm else {
-            return hunt_here(
-                cx,
-                args,
-                &state.create_campaign(build.id(), &catalog, goal)?,
-                &build,
-            );
-        };
-        let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog), source.clone())?;
-        let campaign = follower.follow(&state, status)?;
-        if let Some((name, to)) = goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
-        {
-            farm::corpus::download(farm, to, &name, build.id());
-        }
-        Ok(campaign)
-    };
-    let conclude = |id, base: Option<(&Base, &Build)>| {
-        let report = Report::read(&state, id)?;
-        let is_wanted =
-            args.lcov.is_some() || (base.is_some() && report.verdict() == Verdict::Passed);
-        let measure = || {
-            let changes = base.map(|it| Changes::between(it, (&build, &args.build))).transpose()?;
-            let corpus = match (goal.corpus_name(&catalog.system), &farm) {
-                (Some(name), Some(farm)) => farm.client.download_corpus(&name)?.entries,
-                (Some(name), None) => {
-                    CorpusFile::new(&corpus_directory(args, &state), &name).read().1
-                }
-                (None, _) => Vec::new(),
-            };
-            lines::measure(
-                (&build, &report, &corpus),
-                changes.flatten().as_ref(),
-                args.lcov.as_deref(),
-                args.jobs,
-            )
-        };
-        let lines = match is_wanted.then(measure).transpose() {
-            Err(error) if args.lcov.is_none() => {
-                note(format_args!("note: no changed lines are named, because {error:#}"));
-                None
-            }
-            lines => lines.context("--lcov: the hunt is on record, but not its lines")?,
-        };
-        if let (Some(farm), Some(origin), Some(lines)) = (&farm, &report.origin, &lines)
-            && let Err(error) = farm.client.upload_lines(&origin.name, lines)
-        {
-            note(format_args!("note: the dashboard will not show these lines, because {error}"));
-        }
-        show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
-    };
-    let Some(named) = base else { return conclude(compare(hunt(&goal)?)?, None) };
-    let base =
+    // The change may be the one that adds the simulation, or that mends the build.
+    let mut base_error = None;
+    let base = base.and_then(|named| {
         match named.build(cx, &args.build, (&build, &catalog), farm.as_ref()).context("--base") {
-            Ok(base) => base,
-            // The change may be the one that adds the simulation, or that mends the build.
+            Ok(built) => Some((named, built)),
             Err(error) => {
                 note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
-                let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
-                answer.json["base_error"] = format!("{error:#}").into();
-                if answer.exit != Exit::Clean {
-                    answer.text += &format!("Nothing was compared, because of {error:#}\n");
-                }
-                return Ok(answer);
+                base_error = Some(format!("{error:#}"));
+                None
             }
-        };
-    let mut gated = goal.clone();
-    let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
-    let id = hunt(&gated)?;
-    gate::charge(&state, id, declarations_cpu + preparing)?;
-    conclude(compare(id)?, Some((&named, &base)))
+        }
+    });
+    let base = base.as_ref().map(|(named, built)| (named, built));
+    let changes = || base.map_or(Ok(None), |base| Changes::between(base, (&build, &args.build)));
+
+    let (mut request, mut preparing) = (None, Duration::ZERO);
+    match (&farm, base) {
+        (Some(farm), Some((_, base))) if to_ignore.is_empty() && !has_own_findings(&state)? => {
+            goal.base = Some(farm.upload(base)?);
+            let watch = |changes: Changes| lines::to_watch(&build, &changes);
+            let changed = changes().and_then(|changes| changes.map(watch).transpose());
+            let changed = changed.inspect_err(note_no_lines).unwrap_or_default();
+            request = Some(GateRequest { removed: args.gate.removed().to_vec(), changed });
+        }
+        _ => {
+            let declarations = add_known_bugs(cx, args, (&mut goal, &build), to_ignore)?;
+            if let Some((_, base)) = base {
+                let effort = (&args.gate, args.jobs);
+                preparing =
+                    declarations + gate::prepare(&state, &mut goal, [base, &build], effort, None)?;
+            }
+        }
+    }
+
+    let is_farms_gate = request.is_some();
+    let id = match &farm {
+        None => hunt_here(cx, args, &state.create_campaign(build.id(), &catalog, &goal)?, &build)?,
+        Some(farm) => {
+            let (follower, status) =
+                submit(cx, farm, args, (&goal, &build, &catalog), (source, request))?;
+            if args.detach || args.background {
+                return Ok(show::farm::detached(cx, &farm.url, &status));
+            }
+            let id = follower.follow(&state, status)?;
+            if let Some((name, to)) =
+                goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
+            {
+                farm::corpus::download(farm, to, &name, build.id());
+            }
+            id
+        }
+    };
+    if !preparing.is_zero() {
+        gate::charge(&state, id, preparing)?;
+    }
+
+    let report = Report::read(&state, compare(id)?)?;
+    let measure = || {
+        let records = (&state, farm.as_ref(), &*corpus_directory(args, &state));
+        lines::measure(
+            (&build, &report),
+            records,
+            changes()?.as_ref(),
+            (args.lcov.as_deref(), args.jobs),
+        )
+    };
+    let lines = match &farm {
+        _ if args.lcov.is_some() => {
+            Some(measure().context("--lcov: the hunt is on record, but not its lines")?)
+        }
+        Some(farm) if is_farms_gate => lines_from(farm, &report),
+        _ if base.is_some() && report.verdict() == Verdict::Passed => {
+            measure().inspect_err(note_no_lines).ok()
+        }
+        _ => None,
+    };
+    let mut answer = show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)?;
+    if let Some(error) = base_error {
+        if answer.exit != Exit::Clean {
+            answer.text += &format!("Nothing was compared, because of {error}\n");
+        }
+        answer.json["base_error"] = error.into();
+    }
+    Ok(answer)
+}
+
+/// Whether a hunt on this machine has recorded failures. A farm lacks those, and so cannot judge by itself.
+fn has_own_findings(state: &State) -> Result<bool> {
+    for campaign in state.campaigns()? {
+        if state.origin(campaign.id).is_none() && !state.findings(campaign.id)?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// What a farm's workers have found of the changed lines, if the campaign is a gate that has passed.
+fn lines_from(farm: &Farm, report: &Report) -> Option<Lines> {
+    let is_wanted = report.campaign.goal.base.is_some() && report.verdict() == Verdict::Passed;
+    let origin = report.origin.as_ref().filter(|_| is_wanted)?;
+    farm.await_lines(&origin.name).inspect_err(note_no_lines).ok()?
+}
+
+fn note_no_lines(error: &anyhow::Error) {
+    note(format_args!("note: no changed lines are named, because {error:#}"));
 }
 
 /// Makes the comparisons that a campaign is due. On a farm it makes them again after each late failure, and
@@ -355,7 +393,7 @@ fn submit<'a>(
     farm: &'a Farm,
     args: &Args,
     (goal, build, catalog): (&Goal, &Build, &Catalog),
-    source: Option<Source>,
+    (source, gate): (Option<Source>, Option<GateRequest>),
 ) -> Result<(Follower<'a>, Status)> {
     let build_id = farm.upload(build)?;
     let corpus = goal.corpus_name(&catalog.system);
@@ -375,6 +413,7 @@ fn submit<'a>(
         priority: if args.background { Priority::Background } else { Priority::Normal },
         corpus,
         source,
+        gate,
     };
     let (state, builds) = (&cx.state()?, &|id: &_| cx.earlier_build(id));
     let rechecker = LocalRechecker { state, goal, build, builds, jobs: args.jobs.count() };
@@ -408,8 +447,23 @@ fn submit<'a>(
     Ok((follower, status))
 }
 
-/// Also gives the CPU time that it took to check the declared bugs.
-fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)> {
+/// Has a goal ignore the declared bugs, and the findings that `--ignore` names. Returns the CPU time that it
+/// took to check the declarations.
+fn add_known_bugs(
+    cx: &Context,
+    args: &Args,
+    (goal, build): (&mut Goal, &Build),
+    to_ignore: Vec<StoredFinding>,
+) -> Result<Duration> {
+    let declarations_cpu = add_declared_bugs(goal, build, args.jobs)?;
+    goal.ignore_too(ignored_findings(cx, &to_ignore, build, args.jobs)?);
+    let named = to_ignore.into_iter().map(|stored| stored.finding.id);
+    goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
+    Ok(declarations_cpu)
+}
+
+/// Makes the build, and a goal that knows of no bug yet.
+fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog)> {
     let is_counted = args.seeds.is_some() || args.runs.is_some();
     let unlimited = !is_counted && args.budget.is_none() && !args.background;
     let seeds = match (args.seeds, args.runs) {
@@ -422,17 +476,12 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
         Mode::Mixed if args.runs.is_some() => (Mode::Guided, true),
         mode => (mode, args.seeds.is_some()),
     };
-    let to_ignore = args
-        .ignore
-        .iter()
-        .map(|name| subject::find(cx, name, None, &args.farm).context("--ignore"));
-    let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
     let profile = args.profile.read()?;
     let optimised = args.build.optimised || is_long(args);
     let tree = UneditedTree::find(&args.build);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
     if let Some(Err(error)) = tree.map(|tree| tree.store(cx, &args.build, &build)) {
-        note(format_args!("note: this build cannot be a later change's base, because {error:#}"));
+        note(format_args!("note: this build is not on record as its commit's, because {error:#}"));
     }
 
     let mut goal = Goal {
@@ -451,10 +500,6 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
-    let declarations_cpu = add_declared_bugs(&mut goal, &build, args.jobs)?;
-    goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
-    let named = to_ignore.into_iter().map(|it| it.finding.id);
-    goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
     if goal.mode == Mode::Blind && args.search.corpus.is_some() {
         note("note: --corpus is ignored, since --seeds makes no short runs without --guided");
     }
@@ -466,7 +511,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
     catalog.known_bugs.clear();
-    Ok((goal, build, catalog, declarations_cpu))
+    Ok((goal, build, catalog))
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.

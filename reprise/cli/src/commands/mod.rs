@@ -9,6 +9,7 @@ mod findings;
 mod hunt;
 mod init;
 mod plan;
+mod release;
 mod replay;
 mod report;
 mod seeds;
@@ -44,6 +45,8 @@ pub enum Command {
     Campaigns(campaigns::Args),
     /// Show a campaign's summary again
     Report(report::Args),
+    /// Say whether a commit is safe to release, by all its hunts, and what they cannot show
+    Release(release::Args),
     /// List a campaign's failing seeds
     Seeds(seeds::Args),
     /// Measure the cost of finding each planted bug, or check that each bug's plan still shows it
@@ -68,6 +71,7 @@ impl Command {
             Command::Findings(args) => findings::run(cx, args),
             Command::Campaigns(args) => campaigns::run(cx, args),
             Command::Report(args) => report::run(cx, args),
+            Command::Release(args) => release::run(cx, args),
             Command::Seeds(args) => seeds::run(cx, args),
             Command::Shrink(args) => shrink::run(cx, args),
             Command::Verify(args) => verify::run(cx, args),

@@ -15,6 +15,10 @@ pub struct FarmChoice {
     /// Read the token from this file instead
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
+    /// Act for this user, such as a pull request's author, whose share of the farm is then used. It needs
+    /// a token of the role `ci`
+    #[arg(long, value_name = "NAME", env = "REPRISE_AUTHOR")]
+    author: Option<String>,
     /// Trust this certificate authority, instead of the public ones
     #[arg(long, value_name = "FILE", env = "REPRISE_FARM_CA")]
     farm_ca: Option<PathBuf>,
@@ -64,6 +68,8 @@ impl FarmChoice {
         let advice = "`reprise farm up` prints one, and `reprise farm token create` makes more";
         ensure!(!token.trim().is_empty(), "a farm needs a token, in $REPRISE_TOKEN; {advice}");
         let client = Client::over(self.network.get(), url, token.trim(), self.farm_ca.as_deref())?;
-        Ok(Farm::new(url, client))
+        // A workflow sets the variable to nothing for a job that has no author.
+        let author = self.author.as_deref().filter(|name| !name.is_empty());
+        Ok(Farm::new(url, author.into_iter().fold(client, Client::acting_for)))
     }
 }

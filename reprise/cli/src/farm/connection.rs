@@ -11,7 +11,9 @@ use reprise_campaign::{
 };
 use reprise_driver::runner::{Build, BuildId, Provenance};
 use reprise_driver::triage::FindingId;
-use reprise_farm::api::{Client, Compared, Ending, Error, Key, LoanTerms, Status, Submission};
+use reprise_farm::api::{
+    Client, Compared, Ending, Error, GateStage, Key, Lines, LoanTerms, Status, Submission,
+};
 use reprise_farm::{Cores, Loan};
 use reprise_plan::Seed;
 use std::cell::{Cell, OnceCell};
@@ -278,12 +280,25 @@ impl Farm {
         let compared =
             findings.filter(|finding| finding.attribution.is_some()).map(Compared::finding);
         let passed = Compared::Passed { failures: report.totals.seeds_failed };
+        if self.status_of(name)?.is_some_and(|status| status.gate == Some(GateStage::Compared)) {
+            return Ok(());
+        }
         for conclusion in compared.chain((report.verdict() == Verdict::Passed).then_some(passed)) {
             self.ask(|client| client.add_comparison(name, &conclusion)).with_context(|| {
                 format!("the comparison is on record here, but cannot be added to {name}")
             })?;
         }
         Ok(())
+    }
+
+    /// A campaign's line coverage, once workers have found that.
+    pub fn await_lines(&self, name: &str) -> Result<Option<Lines>> {
+        let _spinner = spinner("Covering", "the changed lines".into());
+        while self.status_of(name)?.is_some_and(|status| status.is_covering) {
+            ensure!(!self.is_interrupted(), "it was interrupted");
+            std::thread::sleep(RETRY_EVERY / 4);
+        }
+        Ok(self.ask(|client| client.lines(name))?)
     }
 
     /// The campaign with this name, or else the latest that this user has submitted.
@@ -332,7 +347,8 @@ impl Farm {
         let build = &import.build_id;
         check_build(&status.build_id, build)?;
         if import.tally.totals.seeds_failed > 0 || !import.findings.is_empty() {
-            self.fetch(cx, build)?;
+            // A receipt is a plan of the base's.
+            import.goal.base.iter().chain([build]).try_for_each(|build| self.fetch(cx, build))?;
         }
         let mut origin = Origin {
             name: status.name(),

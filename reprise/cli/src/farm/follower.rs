@@ -7,7 +7,7 @@ use anyhow::Result;
 use reprise_campaign::{
     Campaign, CampaignId, CampaignStatus, Notice, Progress, Report, State, Verdict,
 };
-use reprise_farm::api::{Client, Error, Status};
+use reprise_farm::api::{Client, Error, GateStage, Status};
 use reprise_plan::Seed;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
@@ -137,7 +137,7 @@ impl<'a> Follower<'a> {
         let (name, farm) = (status.name(), &self.farm.url);
         let mut view =
             ProgressView::new(&name, &status.system, &status.build_id, &status.goal, farm);
-        let mut unserved = Some(Instant::now());
+        let (mut unserved, mut stage) = (Some(Instant::now()), None);
         loop {
             let notices = self.notices(&status);
             view.show(&progress(&status, &notices, self.farm.is_interrupted()));
@@ -145,8 +145,13 @@ impl<'a> Follower<'a> {
             {
                 return Ok(status);
             }
+            if let Some(GateStage::Comparing) = status.gate.filter(|_| stage != status.gate) {
+                view.aside(|| note(format_args!("{:>12} the failures with the base", "Comparing")));
+            }
+            stage = status.gate;
             if unserved.take_if(|since| since.elapsed() > UNSERVED).is_some()
                 && (status.leases, status.seeds_checked, status.guided_runs) == (0, 0, 0)
+                && status.cpu.is_zero()
             {
                 let look = self.cx.command(format_args!("farm status --farm {farm}"));
                 view.aside(|| {

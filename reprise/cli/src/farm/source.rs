@@ -3,7 +3,7 @@
 use super::checkout::Checkout;
 use super::remote::Remote;
 use crate::build_choice::BuildChoice;
-use crate::gate::description_of;
+use crate::commits::description_of;
 use crate::show::note;
 use anyhow::{Context, Result, ensure};
 use reprise_farm::api::{Commit, Repository, Source};

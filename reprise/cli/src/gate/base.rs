@@ -2,9 +2,9 @@
 
 use super::checkout::Checkout;
 use super::outside::{self, Inputs};
-use super::stored::{Shelf, StoredBuild, description_of, unedited_commit};
 use crate::Context;
 use crate::build_choice::BuildChoice;
+use crate::commits::{Shelf, StoredBuild, description_of, unedited_commit};
 use crate::farm::Farm;
 use crate::show::note;
 use crate::system_file::{self, ON_TRIAL, RUNTIME_VARIABLE};
@@ -222,20 +222,20 @@ fn compile(cx: &Context, commit: &str, choice: &BuildChoice, head: &Build) -> Re
 }
 
 /// The tracked files that differ from a commit, and those that are neither tracked nor ignored.
-pub(super) fn changes_since(commit: &str, top: &Path) -> Result<[Vec<String>; 2]> {
+pub fn changes_since(commit: &str, top: &Path) -> Result<[Vec<String>; 2]> {
     let edited = names(git(top).args(["diff", "--name-only", "--no-renames", "-z", commit, "--"]))?;
     Ok([edited, names(git(top).args(["ls-files", "--others", "--exclude-standard", "-z"]))?])
 }
 
 /// The directory from which the changed build is made.
-pub(super) fn directory_of(choice: &BuildChoice) -> Result<PathBuf> {
+pub fn directory_of(choice: &BuildChoice) -> Result<PathBuf> {
     let file = std::path::absolute(choice.system.as_deref().unwrap_or("Cargo.toml".as_ref()))?;
     let directory = file.with_file_name("");
     directory.canonicalize().with_context(|| format!("cannot find {}", directory.display()))
 }
 
 /// The root of the working tree that holds a directory.
-pub(super) fn top_of(directory: &Path) -> Result<PathBuf> {
+pub fn top_of(directory: &Path) -> Result<PathBuf> {
     output(git(directory).args(["rev-parse", "--show-toplevel"])).map(PathBuf::from)
 }
 
@@ -244,7 +244,7 @@ pub(super) fn names(git: &mut Command) -> Result<Vec<String>> {
     Ok(output(git)?.split_terminator('\0').map(String::from).collect())
 }
 
-pub(super) fn output(git: &mut Command) -> Result<String> {
+pub fn output(git: &mut Command) -> Result<String> {
     let output = git.output().context("cannot run git")?;
     ensure!(output.status.success(), "git: {}", String::from_utf8_lossy(&output.stderr).trim_end());
     Ok(String::from_utf8_lossy(&output.stdout).trim_end_matches('\n').into())

@@ -10,10 +10,8 @@ mod checkout;
 mod judge;
 mod known;
 mod outside;
-mod stored;
 
-pub use base::Base;
-pub use stored::{UneditedTree, description_of};
+pub use base::{Base, changes_since, directory_of, output, top_of};
 
 use crate::commands::seconds;
 use crate::jobs::{Jobs, interrupted};
@@ -57,6 +55,15 @@ impl Options {
     pub fn terms(&self) -> GateTerms {
         GateTerms { total_budget: self.total_budget, ..GateTerms::default() }
     }
+
+    /// Those that a farm has been given.
+    pub fn of(total_budget: Option<Duration>, removed: &[String]) -> Options {
+        Options { total_budget, removed: removed.to_vec() }
+    }
+
+    pub fn removed(&self) -> &[String] {
+        &self.removed
+    }
 }
 
 /// Makes a goal that of a gate. Returns the CPU time that this took.
@@ -65,12 +72,13 @@ pub fn prepare(
     goal: &mut Goal,
     [base, head]: [&Build; 2],
     (options, jobs): (&Options, Jobs),
+    loan: Option<Arc<Loan>>,
 ) -> Result<Duration> {
     let in_time = goal.time_limit.map(|time| time.saturating_mul(jobs.count() as u32));
     let budget = [goal.budget, in_time].into_iter().flatten().min();
     let budget = budget.map(|budget| (budget / PREPARING_PER_BUDGET).max(PREPARING_MIN));
     let allowance = Allowance::new(budget, interrupted()?);
-    let triage = Triage::begin("Running", "the base".into(), jobs, allowance);
+    let triage = Triage::begin("Running", "the base".into(), jobs, allowance).borrowing(loan);
     let oracles = [triage.oracle(base)?, triage.oracle(head)?];
     let change = Change { base: &oracles[0], head: &oracles[1] };
     let [of_base, of_head] = [(&oracles[0], base), (&oracles[1], head)]

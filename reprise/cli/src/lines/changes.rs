@@ -54,6 +54,10 @@ impl Changes {
         Ok(Some(Changes(files)))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn lines(&self, coverage: &LineCoverage) -> ChangedLines {
         let mut changed = ChangedLines::default();
         for file in &self.0 {

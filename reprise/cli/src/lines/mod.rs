@@ -5,23 +5,56 @@ mod changes;
 pub use changes::Changes;
 pub use reprise_farm::api::Lines;
 
+use crate::farm::Farm;
 use crate::jobs::{Jobs, interrupted};
-use crate::show::{counted, spinner};
+use crate::show::{counted, note, spinner};
 use anyhow::{Context as _, Result, ensure};
-use reprise_campaign::guided::Entry;
-use reprise_campaign::{Profile, Report};
+use reprise_campaign::guided::{CorpusFile, Entry};
+use reprise_campaign::{Campaign, CampaignId, Profile, Report, State};
 use reprise_driver::coverage::LineCoverage;
 use reprise_driver::runner::{Build, Input};
+use reprise_farm::api::Untested;
 use reprise_plan::{Plan, Seed};
-use std::collections::BTreeMap;
 use std::path::Path;
 
-/// The most reference seeds that are run again. They are long, and much alike.
-const SEEDS_MAX: u64 = 32;
+/// The file in a campaign's folder that has its coverage of all lines.
+const FILE: &str = "lines.json";
 
 /// Runs a hunt's corpus, its findings and its first seeds again. With `lcov` it watches every line,
-/// and otherwise only the changed ones.
+/// and otherwise only the changed ones. The corpus is the farm's, which is told the result, or else is in this
+/// folder.
 pub fn measure(
+    (build, report): (&Build, &Report),
+    (state, farm, corpus): (&State, Option<&Farm>, &Path),
+    changes: Option<&Changes>,
+    (lcov, jobs): (Option<&Path>, Jobs),
+) -> Result<Lines> {
+    let Campaign { id, goal, catalog, .. } = &report.campaign;
+    let corpus = match (goal.corpus_name(&catalog.system), farm) {
+        (Some(name), Some(farm)) => farm.client.download_corpus(&name)?.entries,
+        (Some(name), None) => CorpusFile::new(corpus, &name).read().1,
+        (None, _) => Vec::new(),
+    };
+    let lines = run_again((build, report, &corpus), changes, lcov, jobs)?;
+    if lcov.is_some() {
+        let file = state.folder(*id).join(FILE);
+        reprise_driver::file::replace(&file, &serde_json::to_vec(&lines)?)
+            .with_context(|| format!("cannot write {}", file.display()))?;
+    }
+    if let Some((farm, origin)) = farm.zip(report.origin.as_ref())
+        && let Err(error) = farm.client.upload_lines(&origin.name, &lines)
+    {
+        note(format_args!("note: the dashboard will not show these lines, because {error}"));
+    }
+    Ok(lines)
+}
+
+/// A campaign's coverage of all lines, if that has been measured here.
+pub fn read(state: &State, campaign: CampaignId) -> Option<Lines> {
+    serde_json::from_slice(&std::fs::read(state.folder(campaign).join(FILE)).ok()?).ok()
+}
+
+fn run_again(
     (build, report, corpus): (&Build, &Report, &[Entry]),
     changes: Option<&Changes>,
     lcov: Option<&Path>,
@@ -32,7 +65,8 @@ pub fn measure(
     let plans: Vec<Plan> =
         kept.chain(report.findings.iter().map(|it| it.finding.plan.clone())).collect();
     let profile = Profile::text(&goal.profile);
-    let seeds = goal.seeds.numbers().take(report.totals.seeds_checked.min(SEEDS_MAX) as usize);
+    let seeds =
+        goal.seeds.numbers().take(report.totals.seeds_checked.min(Lines::SEEDS_MAX) as usize);
     let seeds = seeds.map(|seed| Input::seed(Seed(seed), profile));
     let inputs = Vec::from_iter(seeds.chain(plans.iter().map(Input::Plan)));
 
@@ -53,12 +87,19 @@ pub fn measure(
         std::fs::write(path, coverage.lcov())
             .with_context(|| format!("cannot write {}", path.display()))?;
     }
-    let count = |(name, lines): (&String, &BTreeMap<u32, bool>)| {
-        (name.clone(), (lines.values().map(|&it| u32::from(it)).sum(), lines.len() as u32))
-    };
+    let lines = if lcov.is_some() { Lines::whole(&coverage) } else { Lines::default() };
     Ok(Lines {
         runs: coverage.runs,
-        files: coverage.files.iter().filter(|_| lcov.is_some()).map(count).collect(),
-        changed: changed.map(|it| it.untested(&coverage)),
+        changed: changed.map(|changed| changed.untested(&coverage)),
+        ..lines
     })
+}
+
+/// The changed lines that have code, for a farm to find out which of them are reached.
+pub fn to_watch(build: &Build, changes: &Changes) -> Result<Untested> {
+    if changes.is_empty() {
+        return Ok(Untested::default());
+    }
+    let coverage = LineCoverage::of(build)?;
+    Ok(changes.lines(&coverage).untested(&coverage))
 }

@@ -2,6 +2,7 @@
 
 use super::words::{counted, grouped, percent};
 use crate::lines::Lines;
+use reprise_campaign::numbers::ranges;
 use serde_json::{Value, json};
 
 /// The most places that are named in a summary. The JSON has them all.
@@ -23,7 +24,8 @@ pub fn statements(lines: &Lines) -> Vec<(String, Vec<String>)> {
     }));
     let Some(changed) = changed else { return all };
     let lines = counted(changed.lines as u64, "changed line");
-    let places = changed.unreached.iter().map(|(file, lines)| format!("{file}:{}", ranges(lines)));
+    let places =
+        changed.unreached.iter().map(|(file, lines)| format!("{file}:{}", ranges(lines, '-')));
     match changed.unreached.values().map(Vec::len).sum::<usize>() {
         0 if changed.lines == 0 => {
             all.push(("no changed line has code in the build".into(), vec![]))
@@ -43,15 +45,6 @@ pub fn statements(lines: &Lines) -> Vec<(String, Vec<String>)> {
 fn first(places: impl ExactSizeIterator<Item = String>) -> Vec<String> {
     let more = (places.len() > NAMED_MAX).then(|| format!("and {} more", places.len() - NAMED_MAX));
     places.take(NAMED_MAX).chain(more).collect()
-}
-
-/// Such as `3-5, 9`.
-fn ranges(lines: &[u32]) -> String {
-    let runs = lines.chunk_by(|line, next| line + 1 == *next).map(|run| match run {
-        [first, .., last] => format!("{first}-{last}"),
-        _ => run[0].to_string(),
-    });
-    Vec::from_iter(runs).join(", ")
 }
 
 pub fn lines_json(lines: &Lines) -> Value {

@@ -1,6 +1,6 @@
 //! `hunt --base` builds a git revision, and leaves the repository as it is.
 
-use crate::workdir::{Running, Workdir, text};
+use crate::workdir::{Running, Workdir, list, text};
 use crate::{RUNTIME, start_farm, workdir_with};
 use serde_json::{Value, json};
 use std::path::PathBuf;
@@ -453,4 +453,35 @@ fn a_farms_build_of_another_description_is_not_the_base() {
     repository.hunt_of(0, "other.toml", &format!("{on_farm} --detach --state .reprise/other"));
     repository.commit(&repository.buggy());
     assert_eq!(repository.origin(1, &format!("HEAD^ {on_farm}")), "introduced");
+}
+
+#[test]
+fn a_state_directory_says_whether_each_commit_is_safe_to_release() {
+    let repository = Repository::new();
+    let release = |status, words: &str| {
+        let mut command = repository.workdir.command(&format!("release {words}"));
+        let reply = Running::start(command.env("PATH", std::env::var_os("PATH").unwrap())).finish();
+        assert_eq!(reply.status(), status, "{}", reply.text(reply.status()));
+        reply
+    };
+    let system = |status, commit: &str| {
+        release(status, &format!("{commit} --json")).json(status)["systems"][0].take()
+    };
+    assert!(release(2, "").text(2).contains("No unedited checkout"));
+    repository.commit(&repository.sound.replace("cc ", "cc -g "));
+    repository.hunt_with(0, "--lcov lines.info");
+    // A hunt of an edit says nothing of the commit.
+    repository.workdir.write("reprise.toml", &repository.buggy());
+    let id = repository.hunt_with(1, "--no-shrink")["findings"][0]["id"].take();
+    let sound = system(0, "HEAD");
+    assert!(sound["effort"]["seeds"] == 40 && sound["lines"]["unreached"].is_object(), "{sound:#}");
+    assert!(release(0, "").text(0).contains("lines reached"));
+
+    repository.commit(&repository.buggy());
+    repository.hunt_with(1, "--no-shrink");
+    assert!(list(&system(1, "HEAD")["findings"]).iter().any(|finding| finding["id"] == id));
+    repository.commit(&repository.sound);
+    repository.hunt_with(0, "");
+    assert_eq!(system(2, "HEAD")["findings"][0]["standing"], "unproven");
+    assert_eq!(system(0, "HEAD~2")["findings"], json!([]));
 }

@@ -229,6 +229,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
         corpus: None,
         rechecks: Vec::new(),
         source: None,
+        gate: None,
     };
     let campaign = user.submit(&submission).unwrap().id;
 
@@ -301,7 +302,7 @@ fn a_campaign_shows_the_lines_that_it_reached_and_the_changed_ones_that_it_did_n
 
     let (unreached, without_code) = ([(MARKUP.into(), vec![3, 4, 5, 9])].into(), vec![]);
     let changed = Some(Untested { lines: 7, unreached, without_code });
-    let lines = Lines { runs: 2, files: Default::default(), changed };
+    let lines = Lines { runs: 2, changed, ..Lines::default() };
     let upload = |token| Client::new(&cluster.url, token, None).unwrap().upload_lines(name, &lines);
     let colleague = cluster.make_token("colleague", "user");
     assert!(upload(&colleague).is_err() && upload(&cluster.token).is_ok());
@@ -312,9 +313,16 @@ fn a_campaign_shows_the_lines_that_it_reached_and_the_changed_ones_that_it_did_n
 }
 
 #[test]
-#[should_panic(expected = "it gets no line coverage")]
-fn known_issue_a_detached_hunt_has_no_line_coverage() {
-    let reply =
-        Cluster::on_sqlite().run("hunt --build CLEAN --seeds 0..3 --detach --lcov lines.info");
-    assert!(!text(&reply.json(2)["error"]).contains("--lcov"), "it gets no line coverage");
+fn a_detached_hunts_lines_are_measured_afterwards() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let name = cluster.detach("--build CLEAN --seeds 0..3");
+    cluster.json(0, "hunt --resume");
+    let report = cluster.json(0, "report --lcov lines.info");
+    let lcov = cluster.workdir.read("lines.info");
+    let reached =
+        lcov.lines().filter(|line| line.starts_with("DA:") && line.ends_with(",1")).count();
+    assert!(reached > 0 && report["lines"]["reached"] == reached);
+    let on_farm = Client::new(&cluster.url, &cluster.token, None).unwrap().lines(&name).unwrap();
+    assert_eq!(on_farm.unwrap().totals().unwrap().0, reached as u64);
 }

@@ -58,6 +58,7 @@ fn a_hostile_build_gets_its_owner_one_error_and_the_worker_goes_on(cluster: Clus
             corpus: None,
             rechecks: Vec::new(),
             source: None,
+            gate: None,
         };
         client.submit(&submission).unwrap().id
     };
@@ -137,6 +138,7 @@ fn a_colleagues_plan_fails_a_hunt_only_within_that_hunts_profile() {
         corpus: None,
         rechecks: Vec::new(),
         source: None,
+        gate: None,
     };
     cluster.json(
         1,

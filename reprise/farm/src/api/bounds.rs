@@ -5,8 +5,9 @@ use crate::api::{
     CommitBuild, Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX,
     NewToken, Piece, Source, Submission,
 };
+use crate::release::PlantedBugs;
 use reprise_campaign::guided::failure_id;
-use reprise_campaign::{Batch, RecheckTask, Tally};
+use reprise_campaign::{Batch, Finding, Goal, RecheckTask, Tally};
 use reprise_driver::triage::FailureType;
 use serde::Serialize;
 use std::collections::BTreeSet;
@@ -38,7 +39,7 @@ fn require(holds: bool, otherwise: &str) -> Result<(), String> {
     if holds { Ok(()) } else { Err(otherwise.into()) }
 }
 
-fn name(field: &str, text: &str) -> Result<(), String> {
+pub(crate) fn name(field: &str, text: &str) -> Result<(), String> {
     let fits = (1..=128).contains(&text.len()) && !text.contains(char::is_control);
     require(fits, &format!("`{field}` must be 1 to 128 bytes of printable text"))
 }
@@ -151,9 +152,14 @@ impl Submission {
         let is_standing = self.source.as_ref().is_some_and(|it| it.is_standing);
         let is_background = self.priority == crate::api::Priority::Background;
         require(is_background || !is_standing, "a standing hunt runs in the background")?;
-        within(64 << 10, "the goal, with its profile,", &self.goal)?;
+        check_goal(&self.goal)?;
+        within(1 << 20, "the list of changed lines and removed checks", &self.gate)?;
         within(1 << 20, "the catalog", &self.catalog)
     }
+}
+
+fn check_goal(goal: &Goal) -> Result<(), String> {
+    within(64 << 10, "the goal, with its profile,", goal)
 }
 
 impl Source {
@@ -186,6 +192,11 @@ impl Source {
     }
 }
 
+pub(crate) fn check_planted(system: &str, bugs: &PlantedBugs) -> Result<(), String> {
+    name("system", system)?;
+    within(1 << 20, "the list of planted bugs", bugs)
+}
+
 impl Lines {
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<(), String> {
@@ -196,11 +207,14 @@ impl Lines {
 impl Compared {
     /// Says what is wrong with it, if anything.
     pub fn check(&self) -> Result<(), String> {
-        let Compared::Finding(finding) = self else { return Ok(()) };
-        require(finding.attribution.is_some(), "a finding that was compared must have an origin")?;
-        within(FAILURE_BYTES_MAX, "a failure", &finding.failure)?;
-        within(4 << 20, "a finding", finding)
+        if let Compared::Finding(finding) = self { check_compared(finding) } else { Ok(()) }
     }
+}
+
+fn check_compared(finding: &Finding) -> Result<(), String> {
+    require(finding.attribution.is_some(), "a finding that was compared must have an origin")?;
+    within(FAILURE_BYTES_MAX, "a failure", &finding.failure)?;
+    within(4 << 20, "a finding", finding)
 }
 
 impl FindingChange {
@@ -273,6 +287,11 @@ impl Piece {
             Some(End::Located(bisect_step)) => within(256 << 10, "a part of a trace", bisect_step),
             Some(End::Drawn(page)) => require(page.len() <= 6 << 20, "a page may take 6 MiB"),
             Some(End::Expanded(plan)) => within(PLAN_BYTES_MAX, "a plan", plan),
+            Some(End::Prepared(goal)) => check_goal(goal),
+            Some(End::Concluded(conclusion)) => {
+                conclusion.findings.iter().try_for_each(check_compared)
+            }
+            Some(End::Covered(lines)) => lines.check(),
             Some(End::Done | End::Yielded | End::Judged(_)) | None => Ok(()),
         }
     }
@@ -343,6 +362,7 @@ fn check_tally(tally: &Tally) -> Result<(), String> {
     within(4 << 10, "the summary of a crash", &totals.planner_crash)?;
     within(2 << 20, "a tally's gaps", &totals.gaps)?;
     within(64 << 10, "a tally's specialists", &totals.specialists)?;
+    within(16 << 10, "a tally's milestones", &totals.milestones)?;
     require(totals.shrink_cpu <= totals.cpu, "shrinking is part of the CPU time")?;
     let counts = totals.stats.values().chain(totals.faults.values()).chain(&totals.probes);
     let histograms = tally.histograms.values().flat_map(|histogram| histogram.values().copied());

@@ -1,7 +1,7 @@
 //! The messages about a campaign: its submission, status, results and audit.
 
 use crate::api::names::split_name;
-use crate::api::{FarmId, Key, Source, Version};
+use crate::api::{FarmId, GateRequest, GateStage, Key, Source, Version};
 use reprise_campaign::{
     Coverage, Example, Finding, Goal, Label, Recheck, RecheckTask, SeedRange, Totals,
 };
@@ -34,6 +34,9 @@ pub struct Submission {
     /// What its build was made from, if that is known.
     #[serde(default)]
     pub source: Option<Source>,
+    /// If the farm is to prepare the goal, and to compare the failures with the goal's base.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gate: Option<GateRequest>,
 }
 
 /// A campaign's scheduling priority.
@@ -105,7 +108,11 @@ pub struct Status {
     pub ending: Option<Ending>,
     /// Whether its results are final, unless a worker that was given up comes back with a failure.
     pub finished: bool,
-    /// Whether that has happened.
+    /// If it was submitted with a [`GateRequest`]. It has not finished while it is being compared.
+    pub gate: Option<GateStage>,
+    /// Whether workers are finding out which lines its runs reach.
+    pub is_covering: bool,
+    /// Whether such a failure has come.
     pub reopened: bool,
     /// Whether it has finished with no failure that counts, and has done all that it was asked. If it has a
     /// base, the whole comparison must have passed. Earlier versions did not record it.

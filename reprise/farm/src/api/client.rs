@@ -2,10 +2,12 @@
 
 use crate::api::transport::{Load, Transport};
 use crate::api::{
-    Address, Audit, CommitBuild, Compared, CorpusPart, Error, Exchange, ExchangeReply, FarmId,
-    Filter, FindingChange, Key, LOAN_BEAT, Lines, Listing, LoanReply, LoanRequest, LoanTerms,
-    Network, NewToken, Overview, Results, Status, Submission, TokenInfo, TrackedFinding,
+    Address, Audit, CommitBuild, Compared, CorpusPart, Dossier, Error, Exchange, ExchangeReply,
+    FarmId, Filter, FindingChange, GateStep, Key, LOAN_BEAT, Lines, Listing, LoanReply,
+    LoanRequest, LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
+    TrackedFinding,
 };
+use crate::release::{PlantedBugs, Release};
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
@@ -46,6 +48,12 @@ impl Client {
     /// coordinator once.
     pub fn with_timeout(mut self, timeout: Duration) -> Client {
         self.0.timeout = timeout;
+        self
+    }
+
+    /// Makes every request this user's. It needs a token of the role `ci`.
+    pub fn acting_for(mut self, author: &str) -> Client {
+        self.0.author = Some(form_urlencoded::byte_serialize(author.as_bytes()).collect());
         self
     }
 
@@ -119,6 +127,18 @@ impl Client {
         self.get(&format!("/campaigns/{campaign}/audit"), Load::Bulk)
     }
 
+    /// What a worker needs for a step of a gate.
+    pub(crate) fn dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, Error> {
+        let dossier = self.get(&format!("/campaigns/{campaign}/dossier"), Load::Bulk)?;
+        let results = matches!(step, GateStep::Compare).then(|| self.export(campaign));
+        Ok(Dossier { results: results.transpose()?, ..dossier })
+    }
+
+    /// The lines that a campaign's runs have been seen to reach.
+    pub fn lines(&self, campaign: &str) -> Result<Option<Lines>, Error> {
+        self.get(&format!("/campaigns/{campaign}/lines"), Load::Bulk)
+    }
+
     /// Gives the dashboard a campaign's line coverage.
     pub fn upload_lines(&self, campaign: &str, lines: &Lines) -> Result<(), Error> {
         self.post(&format!("/campaigns/{campaign}/lines"), lines)
@@ -127,6 +147,17 @@ impl Client {
     /// Adds a conclusion of `hunt --base` to one of its campaigns.
     pub fn add_comparison(&self, campaign: &str, compared: &Compared) -> Result<(), Error> {
         self.post(&format!("/campaigns/{campaign}/compared"), compared)
+    }
+
+    /// What is known of the commit whose hash begins so.
+    pub fn release(&self, commit: &str) -> Result<Release, Error> {
+        self.get(&format!("/commits/{commit}"), Load::Bulk)
+    }
+
+    /// Tells the farm what it costs to find a system's planted bugs.
+    pub fn set_planted(&self, system: &str, bugs: &PlantedBugs) -> Result<(), Error> {
+        let filter = Filter { system: system.into(), ..Filter::default() };
+        self.post(&format!("/planted?{}", filter.to_query()), bugs)
     }
 
     /// The builds that stand for the commit with this hash, the best first.

@@ -19,10 +19,14 @@
 //! | `GET /v1/campaigns/ID/results` | user | | [`Results`] |
 //! | `GET /v1/campaigns/ID/export` | user | | [`Import`](reprise_campaign::Import) |
 //! | `GET /v1/campaigns/ID/plans/FROM` | user | | the next plans of failing short runs, by ID |
+//! | `GET /v1/campaigns/ID/dossier` | user | | [`Dossier`] |
+//! | `GET /v1/campaigns/ID/lines` | user | | [`Lines`], or null |
 //! | `GET /v1/campaigns/ID/failing` | user | | seeds |
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
 //! | `POST /v1/campaigns/ID/compared` | its owner's | [`Compared`] | |
+//! | `GET /v1/commits/HASH` | user | | [`Release`](crate::release::Release) |
+//! | `POST /v1/planted?FILTER` | user | its system's [`PlantedBugs`](crate::release::PlantedBugs) | |
 //! | `GET /v1/commits/HASH/builds` | user | | [`CommitBuild`]s, the best first |
 //! | `POST /v1/commits/HASH/builds` | user | a [`CommitBuild`] that was compiled as a base | |
 //! | `GET /v1/own-latest-campaign` | user | | [`Status`], or null |
@@ -41,6 +45,9 @@
 //! | `POST`, `GET /v1/tokens` | admin | [`NewToken`] | [`TokenInfo`] |
 //! | `POST /v1/tokens/N/revoke` | admin | | |
 //!
+//! While a gate is being prepared or compared, a worker may read its `dossier`, `export` and `plans`.
+//! With a `ci` token, the header `Reprise-Author: NAME` makes a request that user's.
+//!
 //! An error response has a [`ErrorBody`] for its body. Status 503 means "try again, here or
 //! elsewhere".
 
@@ -52,6 +59,7 @@ pub(crate) mod chunk;
 mod client;
 mod compared;
 mod failure_name;
+mod gate;
 mod lines;
 mod loan;
 mod mark;
@@ -66,7 +74,7 @@ mod version;
 mod work;
 
 pub use bounds::{CORPUS_PART_ENTRIES_MAX, REQUEST_BYTES_MAX};
-pub(crate) use bounds::{DEPTH_MAX, is_shallow};
+pub(crate) use bounds::{DEPTH_MAX, check_planted, is_shallow, name as check_name};
 pub(crate) use bounds::{
     FAILURE_BYTES_MAX, FAILURE_NAMES_MAX, FEATURES_MAX, PIECES_MAX, PLAN_BYTES_MAX,
 };
@@ -80,7 +88,8 @@ pub use client::Client;
 pub use compared::Compared;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
-pub use lines::{Lines, Untested};
+pub use gate::{Conclusion, Dossier, GateRequest, GateStage, GateStep};
+pub use lines::{CoverPart, Lines, Untested};
 pub use loan::LoanTerms;
 pub(crate) use loan::{
     LOAN_BEAT, LentRun, LoanReply, LoanRequest, Numbered, ORDER_BYTES_MAX, Order,
@@ -91,6 +100,7 @@ pub use names::{FarmId, Key, LeaseId, ParseFarmIdError};
 pub use network::Network;
 pub(crate) use network::UNLESS_ENCRYPTED;
 pub use overview::{Canary, FindingSummary, Interval, Overview, WorkerView};
+pub(crate) use token::AUTHOR_HEADER;
 pub use token::{NewToken, Role, TokenInfo};
 pub use tracked::{
     Cause, DAY, Day, Filter, FindingChange, Fix, Listing, TrackedFinding, date, parse_date,

@@ -67,6 +67,9 @@ pub struct FindingSummary {
     pub minimal: bool,
     /// Whether that campaign was told to ignore it.
     pub ignored: bool,
+    /// Whether it was a gate, whose base has the bug too.
+    #[serde(default)]
+    pub inherited: bool,
 }
 
 impl FindingSummary {
@@ -84,6 +87,7 @@ impl FindingSummary {
             shrunk: finding.shrunk,
             minimal: finding.minimal,
             ignored: finding.ignored,
+            inherited: finding.is_inherited(),
         }
     }
 }

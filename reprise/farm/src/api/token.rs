@@ -5,12 +5,17 @@ use serde::{Deserialize, Serialize};
 use std::fmt;
 use std::str::FromStr;
 
+/// The header that names the user for whom a request is made, encoded as in a URL's query.
+pub(crate) const AUTHOR_HEADER: &str = "reprise-author";
+
 /// A token's rights.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Role {
     /// Submits campaigns, cancels its own, and reads everyone's results.
     User,
+    /// A user who may also act for any other, such as the author of a pull request.
+    Ci,
     /// Takes leases, fetches builds, and reports on its own leases.
     Worker,
     /// A user who may also cancel any campaign, and make and revoke tokens.
@@ -21,6 +26,7 @@ impl fmt::Display for Role {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.pad(match self {
             Role::User => "user",
+            Role::Ci => "ci",
             Role::Worker => "worker",
             Role::Admin => "admin",
         })
@@ -31,8 +37,8 @@ impl FromStr for Role {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Role, &'static str> {
-        let mut roles = [Role::User, Role::Worker, Role::Admin].into_iter();
-        roles.find(|role| role.to_string() == text).ok_or("a role is user, worker or admin")
+        let mut roles = [Role::User, Role::Ci, Role::Worker, Role::Admin].into_iter();
+        roles.find(|role| role.to_string() == text).ok_or("a role is user, ci, worker or admin")
     }
 }
 

@@ -1,6 +1,6 @@
 //! Sends a request to one coordinator after another, with timeouts and retries.
 
-use crate::api::{Client, Key, LoanTerms, Network, UNLESS_ENCRYPTED, Version};
+use crate::api::{AUTHOR_HEADER, Client, Key, LoanTerms, Network, UNLESS_ENCRYPTED, Version};
 use serde::{Deserialize, Serialize};
 use std::io::Read;
 use std::path::{Path, PathBuf};
@@ -98,6 +98,8 @@ pub(crate) struct Transport {
     current: Arc<AtomicUsize>,
     answered: Arc<AtomicBool>,
     token: String,
+    /// The value of the [`AUTHOR_HEADER`].
+    pub author: Option<String>,
     stall: Duration,
     pub timeout: Duration,
 }
@@ -138,6 +140,7 @@ impl Transport {
             urls,
             answered: Arc::default(),
             token: format!("Bearer {token}"),
+            author: None,
             stall: STALL,
             timeout: Duration::from_secs(60),
         })
@@ -203,6 +206,8 @@ impl Transport {
     ) -> Result<Vec<u8>, Error> {
         let unreachable = |error: ureq::Error| Error::Unreachable(error.to_string());
         let request = Request::builder().method(method).uri(url);
+        let request =
+            self.author.iter().fold(request, |request, name| request.header(AUTHOR_HEADER, name));
         let request = request.header("authorization", &self.token).body(body);
         let request = request.map_err(|error| Error::Setup(error.to_string()))?;
         let sending = Duration::from_millis(body.len() as u64 >> 8);

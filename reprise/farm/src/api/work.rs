@@ -9,8 +9,8 @@
 //! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
 use crate::api::{
-    Acknowledgement, Comparison, FailureName, FarmId, Key, LeaseId, LeaseTerms, Mark, Presence,
-    Version,
+    Acknowledgement, Comparison, Conclusion, CoverPart, FailureName, FarmId, GateStep, Key,
+    LeaseId, LeaseTerms, Lines, Mark, Presence, Version,
 };
 use reprise_campaign::guided::Entry;
 use reprise_campaign::recheck::RecordedFailures;
@@ -282,13 +282,24 @@ pub enum Task {
     },
     /// Judge whether another build has the bug of this build's finding. The answer is [`End::Judged`].
     Judge(Box<Comparison>),
+    /// Take a step of a gate.
+    Gate {
+        /// The step.
+        step: GateStep,
+        /// The goal's base.
+        base: Option<BuildId>,
+    },
+    /// Find the lines that some of the campaign's runs reach. The answer is [`End::Covered`].
+    Cover(Box<CoverPart>),
 }
 
 impl Task {
     /// The build that it needs besides its campaign's.
     pub fn other_build(&self) -> Option<&BuildId> {
         match self {
-            Task::Run { other_build, .. } => other_build.as_ref(),
+            Task::Run { other_build, .. } | Task::Gate { base: other_build, .. } => {
+                other_build.as_ref()
+            }
             Task::Judge(comparison) => Some(&comparison.other_build),
             _ => None,
         }
@@ -315,7 +326,7 @@ impl Task {
 
     /// Whether it has use for more cores than its own.
     pub fn borrows(&self) -> bool {
-        matches!(self, Task::Shrink(_) | Task::Judge(_))
+        matches!(self, Task::Shrink(_) | Task::Judge(_) | Task::Gate { .. })
     }
 }
 
@@ -429,6 +440,12 @@ pub enum End {
     Yielded,
     /// The answer to [`Task::Judge`].
     Judged(Presence),
+    /// The answer to [`GateStep::Prepare`].
+    Prepared(Box<Goal>),
+    /// The answer to [`GateStep::Compare`].
+    Concluded(Box<Conclusion>),
+    /// The answer to [`Task::Cover`].
+    Covered(Box<Lines>),
 }
 
 /// What a second machine saw.

@@ -1,7 +1,7 @@
 //! Authorisation. A handler states the role that it needs by the type of an argument, such as
 //! [`Admin`].
 
-use crate::api::{Role, TokenInfo, Version};
+use crate::api::{AUTHOR_HEADER, Role, TokenInfo, Version, check_name};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue, in_time};
 use crate::coordinator::connections;
@@ -58,6 +58,19 @@ pub(crate) fn bearer(parts: &Parts) -> Result<&str, ApiError> {
     })
 }
 
+/// A CI job's token takes the name of the author that its request names. So that user's share, quota and
+/// earlier findings count, and not those of everyone who has opened a pull request.
+fn with_author(token: TokenInfo, parts: &Parts) -> Result<TokenInfo, ApiError> {
+    let Some(header) = parts.headers.get(AUTHOR_HEADER) else { return Ok(token) };
+    if token.role != Role::Ci {
+        let why = format!("naming an author needs a token for the role ci, not {}", token.role);
+        return Err(ApiError(StatusCode::FORBIDDEN, why));
+    }
+    let (name, _) = form_urlencoded::parse(header.as_bytes()).next().unwrap_or_default();
+    check_name("author", &name).map_err(ApiError::malformed)?;
+    Ok(TokenInfo { name: name.into(), ..token })
+}
+
 macro_rules! role_extractors {
     ($($name:ident: $roles:expr;)*) => {$(
         pub(crate) struct $name(#[allow(dead_code, reason = "a route may need only the role")] pub TokenInfo);
@@ -68,6 +81,7 @@ macro_rules! role_extractors {
             async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, ApiError> {
                 check_version(parts)?;
                 let token = app.authorise(&Tokens::fingerprint(bearer(parts)?), &$roles).await?;
+                let token = with_author(token, parts)?;
                 parts.extensions.insert(token.clone());
                 Ok($name(token))
             }
@@ -76,8 +90,8 @@ macro_rules! role_extractors {
 }
 
 role_extractors! {
-    User: [Role::User, Role::Admin];
+    User: [Role::User, Role::Ci, Role::Admin];
     Worker: [Role::Worker];
     Admin: [Role::Admin];
-    Anyone: [Role::User, Role::Admin, Role::Worker];
+    Anyone: [Role::User, Role::Ci, Role::Admin, Role::Worker];
 }

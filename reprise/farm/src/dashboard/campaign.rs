@@ -3,8 +3,8 @@
 use crate::api::{Ending, FindingSummary, FindingView, Lines, Results};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
-    Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, stage,
-    tile,
+    Tone, badge, campaign_address, card, empty, finding_address, findings, label, meter, source,
+    stage, tile,
 };
 use crate::dashboard::words::{runs, span};
 use maud::{Markup, html};
@@ -30,7 +30,7 @@ pub fn campaign(reader: &str, results: &Results, lines: Option<&Lines>) -> Strin
             h1 { (status.name()) (badge(tone, stage)) }
             p.soft {
                 (status.owner) " · " (status.system) ", build " code { (status.build_id.short()) }
-                @if let Some(source) = &status.source { " of " (source) }
+                @if let Some(own) = &status.source { " of " (source(own)) }
                 " · seeds " (status.goal.seeds) " · profile "
                 (status.goal.profile.as_ref().map_or("reference", |profile| &profile.name))
             }

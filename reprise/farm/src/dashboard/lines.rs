@@ -3,7 +3,7 @@
 use crate::api::{Lines, Untested};
 use crate::dashboard::parts::{Tone, card, empty, meter};
 use maud::{Markup, html};
-use reprise_campaign::numbers::{counted, grouped, percent};
+use reprise_campaign::numbers::{counted, grouped, percent, ranges};
 use std::cmp::Reverse;
 
 pub fn lines(lines: &Lines) -> Markup {
@@ -20,7 +20,7 @@ pub fn lines(lines: &Lines) -> Markup {
 fn unreached(Untested { lines, unreached, without_code }: &Untested, runs: &str) -> Markup {
     let count: usize = unreached.values().map(Vec::len).sum();
     let list = html! { ul.chips.inside {
-        @for (file, lines) in unreached { li { (file) small { (ranges(lines)) } } }
+        @for (file, lines) in unreached { li { (file) small { (ranges(lines, '–')) } } }
         @for name in without_code { li { (name) small { "has no code in the build" } } }
     } };
     let is_empty = count == 0 && without_code.is_empty();
@@ -44,13 +44,4 @@ fn files(lines: &Lines) -> Markup {
             td { (meter(Tone::Busy, f64::from(reached) / f64::from(all.max(1)))) }
         } }
     } } }
-}
-
-fn ranges(lines: &[u32]) -> String {
-    let range = |run: &[u32]| match run {
-        [first, .., last] => format!("{first}–{last}"),
-        _ => run[0].to_string(),
-    };
-    Vec::from_iter(lines.chunk_by(|one, next| one.checked_add(1) == Some(*next)).map(range))
-        .join(", ")
 }

@@ -14,6 +14,7 @@ mod history;
 mod lines;
 mod overview;
 mod parts;
+mod release;
 mod words;
 
 pub use campaign::campaign;
@@ -21,6 +22,7 @@ pub use finding::finding;
 pub use frame::{problem, sign_in};
 pub use history::{TREND_DAYS, campaign_list, finding_list, trends};
 pub use overview::overview;
+pub use release::release;
 
 /// The style sheet, which pages expect at `/dashboard.css`.
 pub const STYLE: &str = include_str!("dashboard.css");

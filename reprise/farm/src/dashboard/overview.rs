@@ -4,7 +4,7 @@ use crate::api::{Filter, Overview};
 use crate::dashboard::chart::{chart, rates};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
-    self, Tone, badge, campaign_address, card, empty, findings, meter, tile,
+    self, Tone, badge, campaign_address, card, commit_address, empty, findings, meter, tile,
 };
 use crate::dashboard::words::{ago, rate};
 use maud::{Markup, html};
@@ -100,7 +100,7 @@ fn branches(farm: &Overview) -> Markup {
             td.wide { (it.branch) }
             td.name { (it.system) }
             td.name { (it.owner) }
-            td { @if let Some(head) = &it.head { code { (head) } } }
+            td { @if let Some(head) = &it.head { a.commit href=(commit_address(&head.id)) { code { (head) } } } }
             td { @if let Some(id) = it.campaign { a href=(campaign_address(id)) { (id) } } }
             td.number { (grouped(it.runs)) }
             td.number {

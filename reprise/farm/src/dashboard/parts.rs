@@ -1,6 +1,6 @@
 //! Components that several pages use.
 
-use crate::api::{Ending, FarmId, FindingSummary, Priority, Status};
+use crate::api::{Ending, FindingSummary, GateStage, Priority, Source, Status};
 use crate::dashboard::words::span;
 use maud::{Markup, Render, html};
 use reprise_campaign::Label;
@@ -31,12 +31,21 @@ impl Render for Tone {
     }
 }
 
-pub fn campaign_address(campaign: FarmId) -> String {
+pub fn campaign_address(campaign: impl Display) -> String {
     format!("/campaigns/{campaign}")
 }
 
-pub fn finding_address(campaign: FarmId, finding: impl Display) -> String {
+pub fn finding_address(campaign: impl Display, finding: impl Display) -> String {
     format!("/campaigns/{campaign}/findings/{finding}")
+}
+
+pub fn commit_address(commit: &str) -> String {
+    format!("/commits/{commit}")
+}
+
+/// A build's source, which leads to its commit's page unless it has been modified.
+pub fn source(source: &Source) -> Markup {
+    html! { @if source.is_modified { (source) } @else { a href=(commit_address(&source.commit.id)) { (source) } } }
 }
 
 pub fn card(id: &str, title: &str, note: impl Render, content: Markup) -> Markup {
@@ -75,6 +84,8 @@ pub fn stage(status: &Status) -> (Tone, &'static str) {
         Some(Ending::Broken(_)) => (Tone::Bad, "broken"),
         Some(Ending::Cancelled) => (Tone::Quiet, "cancelled"),
         None if status.leases == 0 && status.seeds_checked == 0 => (Tone::Quiet, "waiting"),
+        _ if status.gate == Some(GateStage::Unprepared) => (Tone::Busy, "preparing"),
+        _ if status.gate == Some(GateStage::Comparing) => (Tone::Busy, "comparing"),
         None => (Tone::Busy, "running"),
         Some(_) if !status.finished && status.shrinking > 0 => (Tone::Busy, "shrinking"),
         Some(_) if !status.finished => (Tone::Busy, "finishing"),
@@ -98,6 +109,7 @@ pub fn findings(summaries: &[FindingSummary]) -> Markup {
                     (it.property) ": " (it.symptom)
                     span.soft {
                         " · " (it.kind)
+                        @if it.inherited { " · inherited from the base" }
                         @if it.ignored { " · ignored" }
                         @if !it.shrunk { " · not shrunk" }
                         @else if !it.minimal { " · shrinking stopped early" }
@@ -132,7 +144,7 @@ pub fn campaigns<'a>(
                     (status.owner)
                     @if status.priority == Priority::Background { span.soft { " · background" } }
                 }
-                td.name { (status.system) " " code.soft { (status.build_id.short()) } @if let Some(source) = &status.source { small title=(source) { (source) } } }
+                td.name { (status.system) " " code.soft { (status.build_id.short()) } @if let Some(own) = &status.source { small title=(own) { (source(own)) } } }
                 td.wide { (meter(if status.finished { Tone::Quiet } else { Tone::Busy }, status.done)) }
                 td.number { (grouped(status.seeds_checked)) }
                 td.number.bad[status.seeds_failed > 0] { (grouped(status.seeds_failed)) }

@@ -273,6 +273,7 @@ impl Scheduler {
             };
             !job.leased
                 && user(*place).tier == tier
+                && (job.is_preparation() || !self.campaigns[*place].progress.is_unprepared())
                 && (!job.is_search() || self.room_in_search(&self.campaigns[*place], worker) > 0)
                 && (job.has_waited(now) || suits())
         };

@@ -103,6 +103,7 @@ CREATE TABLE campaigns (
 );
 CREATE INDEX campaigns_by_branch ON campaigns (system, branch, id);
 CREATE INDEX campaigns_by_build ON campaigns (build);
+CREATE INDEX campaigns_by_revision ON campaigns (revision);
 
 -- What does. This row is the lock for all of a campaign's rows, its leases and jobs too.
 -- It is open until it is finished and has no jobs left. `open` is 1 until then, and
@@ -416,6 +417,12 @@ CREATE TABLE diagrams (
 CREATE TABLE line_coverage (
     campaign BIGINT PRIMARY KEY,
     lines    BYTEA NOT NULL
+);
+
+-- What it has cost `reprise zoo` to find each of a system's planted bugs.
+CREATE TABLE planted (
+    system TEXT PRIMARY KEY,
+    bugs   TEXT NOT NULL
 );
 
 -- `checked` counts seeds, `runs` counts short runs, and `failed` counts both.

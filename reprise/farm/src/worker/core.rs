@@ -1,7 +1,10 @@
 //! The thread for one core. It takes one lease after another, and gives each to an executor
 //! process.
 
-use crate::api::{Assignment, Client, DEPTH_MAX, End, Error, Key, LoanTerms, digest, is_shallow};
+use crate::api::{
+    Assignment, Client, DEPTH_MAX, Dossier, End, Error, FarmId, GateStep, Key, LoanTerms, Task,
+    digest, is_shallow,
+};
 use crate::worker::builds::{Builds, Executable};
 use crate::worker::corpora::Corpora;
 use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
@@ -86,18 +89,29 @@ impl Core {
         })
     }
 
+    fn fetch_dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, End> {
+        self.client.dossier(campaign, step).map_err(|error| match error {
+            Error::Unreachable(_) => End::Done,
+            error => End::Failed(format!("cannot get the gate's results: {error}")),
+        })
+    }
+
     /// Also gives the other executable, which must be kept until the lease ends. A lease can do without
     /// its loan.
     fn equip(&self, it: &Assignment) -> Result<(Equipment, Option<Arc<Executable>>), End> {
         let (other_build, campaign) = (it.task.other_build().cloned(), Some(it.campaign));
         let other = other_build.as_ref().map(|id| self.fetch(id)).transpose()?;
+        let dossier = match &it.task {
+            Task::Gate { step, .. } => Some(Box::new(self.fetch_dossier(it.campaign, step)?)),
+            _ => None,
+        };
         let terms =
             LoanTerms { key: Key::random(), build: it.build_id.clone(), other_build, campaign };
         let is_open = it.task.borrows() && self.client.apart().open_loan(&terms).is_ok();
         let (loan, other_executable) =
             (is_open.then_some(terms.key), other.as_ref().map(|it| it.path()));
         let (farm, worker) = (self.client.address(), digest(self.spool.key.0.as_bytes()));
-        Ok((Equipment { farm, worker, loan, other_executable, corpus: None }, other))
+        Ok((Equipment { farm, worker, loan, other_executable, corpus: None, dossier }, other))
     }
 
     fn prepare(&self, build_id: &BuildId) -> Result<IdleExecutor, End> {

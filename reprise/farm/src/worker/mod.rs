@@ -25,5 +25,5 @@ mod main_loop;
 mod spool;
 mod uploader;
 
-pub use executor::run_helper_if_asked;
+pub use executor::{GateCase, Gatekeeper, run_helper_if_asked};
 pub use main_loop::{Config, Error, work};

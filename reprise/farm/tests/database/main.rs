@@ -9,6 +9,7 @@ mod farm;
 mod findings;
 mod flood;
 mod forgetting;
+mod gates;
 mod guided;
 mod history;
 mod late;

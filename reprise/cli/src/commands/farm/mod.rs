@@ -3,6 +3,7 @@
 mod audit;
 mod cancel;
 mod finding;
+mod planted;
 mod serve;
 mod service;
 mod status;
@@ -34,6 +35,8 @@ pub enum Command {
     Mute(finding::MuteArgs),
     /// Have a finding announced again
     Unmute(finding::Args),
+    /// Tell the farm what it has cost `reprise zoo` to find each planted bug, for its commits' pages
+    Planted(planted::Args),
     /// Check that each of a campaign's seeds is accounted for, exactly once
     Audit(audit::Args),
     /// Make, list and revoke tokens
@@ -54,6 +57,7 @@ impl Command {
             }
             Command::Mute(it) => finding::change(it.finding, Mute(Some(it.until))),
             Command::Unmute(args) => finding::change(args, Mute(None)),
+            Command::Planted(args) => planted::run(cx, args),
             Command::Audit(args) => audit::run(cx, args),
             Command::Token(args) => token::run(cx, args),
         }

@@ -21,7 +21,7 @@ enum Action {
     Create {
         /// Whose it is. Tokens with one name share one user's part of the farm
         name: String,
-        /// user, worker or admin
+        /// user, ci, worker or admin
         #[arg(long, default_value = "user")]
         role: Role,
         #[command(flatten)]

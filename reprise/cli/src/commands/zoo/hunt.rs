@@ -10,6 +10,7 @@ use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
 use reprise_driver::runner::Runner;
 use reprise_driver::triage::{Oracle, try_lucks};
+use reprise_farm::release::PlantedBug;
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -38,6 +39,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
     let seeds = SeedRange::new(args.from.0, args.from.0.saturating_add(args.seeds))?;
     let (profile, mode) = (args.profile.read()?, args.search.mode(false));
     let budget = args.budget.or((mode != Mode::Blind).then_some(GUIDED_BUDGET));
+    let is_default_search = mode != Mode::Blind && profile.is_none();
     let (isolated, shrink) = (args.search.isolated, !args.no_shrink);
     let goal = Goal { first: true, shrink, profile, mode, isolated, budget, ..Goal::new(seeds) };
     // No bug's hunt may learn from another's, so the corpus is only read, and is empty by default.
@@ -85,6 +87,11 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         let result = if row.is_found() { style("Found").green() } else { style("Missed").yellow() };
         let result = result.bold().for_stderr();
         note(format_args!("{result:>12} {} in {:.1} core-seconds", bug.name, row.searching));
+        // Only the default search tells what a commit's hunts would have found.
+        if is_default_search && !interrupted.load(Ordering::SeqCst) {
+            let cost = PlantedBug { is_found: row.is_found(), core_seconds: row.searching };
+            crate::planted::record(cx, &clean.catalog().system, &bug.name, cost)?;
+        }
         rows.push(row);
     }
     let mut answer = answer(&apart, &rows);

@@ -6,6 +6,7 @@ use super::sign_in::{Reader, sign_in, sign_out};
 use crate::api::{FarmId, Filter, FindingView};
 use crate::coordinator::api_error::ApiError;
 use crate::coordinator::app::{App, Queue};
+use crate::coordinator::body::Named;
 use crate::dashboard;
 use crate::database::{Database, Error};
 use axum::Router;
@@ -27,6 +28,7 @@ pub(super) fn router() -> Router<Arc<App>> {
         .route("/campaigns/{id}", get(campaign).post(sign_in))
         .route("/campaigns/{id}/findings/{finding}", get(finding).post(sign_in))
         .route("/campaigns/{id}/findings/{finding}/diagram", get(diagram).post(sign_in))
+        .route("/commits/{id}", get(release).post(sign_in))
         .route("/dashboard.css", file("text/css; charset=utf-8", dashboard::STYLE))
         .route("/icon.svg", file("image/svg+xml", dashboard::ICON))
         .route("/sign-out", post(sign_out))
@@ -57,6 +59,19 @@ async fn trends(State(app): Shared, Reader(reader): Reader, uri: Uri) -> Page {
     let days = dashboard::TREND_DAYS.into_iter().find(is_asked).unwrap_or(dashboard::TREND_DAYS[0]);
     filtered(&app, reader, &uri, move |db, reader, it| {
         Ok(dashboard::trends(reader, it, &db.trends(it, days)?))
+    })
+    .await
+}
+
+async fn release(
+    State(app): Shared,
+    Reader(reader): Reader,
+    uri: Uri,
+    commit: Result<Named<String>, ApiError>,
+) -> Page {
+    let Named(commit) = commit?;
+    filtered(&app, reader, &uri, move |db, reader, _| {
+        Ok(dashboard::release(reader, &db.release(&commit)?))
     })
     .await
 }

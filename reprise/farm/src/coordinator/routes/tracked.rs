@@ -74,3 +74,21 @@ pub(super) async fn add_base(
     let base = message.parse()?;
     app.answer(&user.name, Queue::Write, move |db| db.add_base(&commit, &base).map(Json)).await
 }
+
+pub(super) async fn release(
+    State(app): Shared,
+    User(user): User,
+    Named(commit): Named<String>,
+) -> Answer {
+    app.answer(&user.name, Queue::Findings, move |db| db.release(&commit).map(Json)).await
+}
+
+pub(super) async fn set_planted(
+    State(app): Shared,
+    User(user): User,
+    uri: Uri,
+    message: Message,
+) -> Answer {
+    let (system, bugs) = (filter(&uri).system, message.parse()?);
+    app.answer(&user.name, Queue::Write, move |db| db.set_planted(&system, &bugs).map(Json)).await
+}

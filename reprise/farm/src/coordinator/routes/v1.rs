@@ -174,20 +174,48 @@ pub(super) async fn results(
 
 pub(super) async fn export(
     State(app): Shared,
+    Anyone(reader): Anyone,
+    OfCampaign(id): OfCampaign<FarmId>,
+) -> Answer {
+    app.answer_from_findings(&reader.name.clone(), (id, Queue::Bulk), move |db| {
+        db.admit_reader(&reader, id)?;
+        db.export(id).map(Json)
+    })
+    .await
+}
+
+pub(super) async fn dossier(
+    State(app): Shared,
+    Anyone(reader): Anyone,
+    OfCampaign(id): OfCampaign<FarmId>,
+) -> Answer {
+    app.answer(&reader.name.clone(), Queue::Findings, move |db| {
+        db.admit_reader(&reader, id)?;
+        db.dossier(id).map(Json)
+    })
+    .await
+}
+
+pub(super) async fn lines(
+    State(app): Shared,
     User(user): User,
     OfCampaign(id): OfCampaign<FarmId>,
 ) -> Answer {
-    app.answer_from_findings(&user.name, (id, Queue::Bulk), move |db| db.export(id).map(Json)).await
+    app.answer(&user.name, Queue::Findings, move |db| db.lines(id).map(Json)).await
 }
 
 pub(super) async fn plans(
     State(app): Shared,
-    User(user): User,
+    Anyone(reader): Anyone,
     OfCampaign((id, from)): OfCampaign<(FarmId, u64)>,
 ) -> Answer {
     let bytes = move |db: &Database| db.plans_bytes(id, Seed(from));
-    let queue = app.queue_by_size(&user.name, Queue::Bulk, bytes).await?;
-    app.answer(&user.name, queue, move |db| db.plans(id, Seed(from)).map(Json)).await
+    let queue = app.queue_by_size(&reader.name, Queue::Bulk, bytes).await?;
+    app.answer(&reader.name.clone(), queue, move |db| {
+        db.admit_reader(&reader, id)?;
+        db.plans(id, Seed(from)).map(Json)
+    })
+    .await
 }
 
 pub(super) async fn failing(

@@ -1,9 +1,10 @@
-//! Keeps what `hunt --base` has concluded of a campaign, which only its client can work out.
+//! Keeps what a comparison with a base has concluded of a campaign. A worker makes that, or else a client.
 
 use super::from_gaps;
 use super::publish::replace_findings;
 use crate::api::{Compared, FarmId, Role, TokenInfo};
 use crate::database::sql::{Json, Packed, Sql, values};
+use crate::database::transaction::Transaction;
 use crate::database::{Database, Error, read, tracking};
 use reprise_campaign::{Finding, keep_comparisons};
 use reprise_plan::Seed;
@@ -45,19 +46,33 @@ impl Database {
                     return Err(Error::Unavailable(format!("{id} is being grouped again")));
                 }
                 Compared::Finding(finding) => {
-                    let mut findings = listed(tx.sql, id)?;
-                    keep_comparisons(std::slice::from_ref(finding), &mut findings);
-                    replace_findings(tx, id, (0, &findings));
-                    let progress = tx.campaigns.row(id);
-                    progress.has_passed &= !finding.counts();
-                    progress.findings = findings.len();
-                    progress.findings_shrunk = findings.iter().filter(|(it, _)| it.shrunk).count();
+                    add_origins(tx, id, std::slice::from_ref(finding))?;
+                    tx.campaigns.row(id).has_passed &= !finding.counts();
                 }
             }
             tracking::note_change(tx.sql, id, true);
             Ok(())
         })
     }
+}
+
+/// Puts findings that have origins among their campaign's, in their own order, and gives all of those.
+pub(in crate::database) fn add_origins(
+    tx: &mut Transaction<'_>,
+    id: FarmId,
+    compared: &[Finding],
+) -> Result<Vec<(Finding, Vec<Seed>)>, Error> {
+    let mut findings = listed(tx.sql, id)?;
+    keep_comparisons(compared, &mut findings);
+    findings.sort_by_key(|(finding, _)| {
+        let place = compared.iter().position(|other| other.id == finding.id);
+        (!finding.counts(), place.unwrap_or(usize::MAX))
+    });
+    replace_findings(tx, id, (0, &findings));
+    let progress = tx.campaigns.row(id);
+    progress.findings = findings.len();
+    progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
+    Ok(findings)
 }
 
 /// A campaign's findings, each with its seeds.

@@ -8,6 +8,8 @@ mod campaign;
 mod compared;
 mod publish;
 
+pub(super) use compared::add_origins;
+pub(super) use publish::queue_diagrams;
 pub(crate) use publish::{from_gaps, to_gaps};
 
 use crate::api::FarmId;

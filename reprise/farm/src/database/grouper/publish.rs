@@ -79,18 +79,14 @@ pub(super) fn publish(
     let Some(findings) = conclusion.findings else { return Ok(()) };
     let last = last_page(findings.len());
     replace_findings(tx, id, (last, &findings[last..]));
-    tracking::note_change(tx.sql, id, is_final || snapshot.progress.rechecking == 0);
+    let awaits_comparison = tx.campaigns[&id].awaits_comparison();
+    let has_names = (is_final || snapshot.progress.rechecking == 0) && !awaits_comparison;
+    tracking::note_change(tx.sql, id, has_names);
     let progress = tx.campaigns.row(id);
     (progress.findings, progress.seeds_grouped) = (findings.len(), snapshot.progress.seeds_failed);
     progress.findings_shrunk = findings.iter().filter(|(finding, _)| finding.shrunk).count();
-    let can_draw = |it: &Finding| (it.shrunk || is_final) && !is_unfinished_run(&it.failure);
-    for (finding, _) in
-        findings.iter().filter(|(it, _)| wants_jobs && can_draw(it)).take(FINAL_DIAGRAMS_MAX)
-    {
-        let drawn = &mut tx.campaigns.row(id).drawn;
-        if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
-            tx.add_job(id, JobKind::Diagram(finding.example_seed), None, finding);
-        }
+    if wants_jobs && !awaits_comparison {
+        queue_diagrams(tx, id, findings.iter().map(|(finding, _)| finding), is_final);
     }
     if is_final {
         drop_unwanted_diagrams(tx, id, &findings);
@@ -101,8 +97,28 @@ pub(super) fn publish(
         (progress.finished, progress.claim, progress.has_passed) = (Some(tx.now), None, has_passed);
         let (checked, failed) = (progress.seeds_checked, progress.seeds_failed);
         tracing::info!(campaign = %id, checked, failed, findings = findings.len(), "finished");
+        if awaits_comparison {
+            tx.begin_comparison(id);
+        }
+        tx.queue_coverage(id)?;
     }
     Ok(())
+}
+
+/// Has workers draw the pages of these findings. Until they are `is_final`, only a few shrunk ones get theirs.
+pub(in crate::database) fn queue_diagrams<'a>(
+    tx: &mut Transaction<'_>,
+    id: FarmId,
+    findings: impl Iterator<Item = &'a Finding>,
+    is_final: bool,
+) {
+    let can_draw = |own: &&Finding| (own.shrunk || is_final) && !is_unfinished_run(&own.failure);
+    for finding in findings.filter(can_draw).take(FINAL_DIAGRAMS_MAX) {
+        let drawn = &mut tx.campaigns.row(id).drawn;
+        if (is_final || drawn.len() < DIAGRAMS_MAX) && drawn.insert(finding.example_seed) {
+            tx.add_job(id, JobKind::Diagram(finding.example_seed), None, finding);
+        }
+    }
 }
 
 /// Judges a campaign whose findings all have excuses, as its hunt will.

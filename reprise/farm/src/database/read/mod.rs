@@ -2,6 +2,7 @@
 
 mod audit;
 mod colleagues;
+mod dossier;
 mod evidence;
 mod overview;
 mod rechecks;
@@ -68,7 +69,7 @@ pub(crate) fn tally(sql: &mut Sql, id: FarmId) -> Result<Tally, Error> {
 /// The sum of a campaign's tallies with numbers up to `last`.
 pub(crate) fn tally_up_to(sql: &mut Sql, id: FarmId, last: u64) -> Result<Tally, Error> {
     let mut sum = Tally::default();
-    let query = "SELECT tally FROM tallies WHERE campaign = $1 AND number <= $2";
+    let query = "SELECT tally FROM tallies WHERE campaign = $1 AND number <= $2 ORDER BY number";
     for Packed(tally) in sql.rows(query, values![id, last])? {
         sum.add(&tally);
     }

@@ -1,7 +1,7 @@
 //! What one campaign has found.
 
 use super::{accounted, failing, progress, status, tally};
-use crate::api::{Confirmation, FarmId, FindingView, Results, Status};
+use crate::api::{Confirmation, FarmId, FindingView, GateStage, Results, Status};
 use crate::database::sql::{Json, Packed, Sql, values};
 use crate::database::{Database, Error};
 use rangemap::RangeSet;
@@ -91,7 +91,7 @@ impl Database {
             let plans = guided_plans(sql, id, examples)?;
             let query = "SELECT count(*) FROM closed_leases WHERE campaign = $1 AND awaited > 0";
             let silent_leases = sql.one(query, values![id])?;
-            let Status { build_id, goal, .. } = status;
+            let Status { build_id, goal, gate, .. } = status;
             Ok(Import {
                 build_id,
                 catalog,
@@ -102,6 +102,7 @@ impl Database {
                 rechecks,
                 plans,
                 silent_leases,
+                is_compared: gate == Some(GateStage::Compared),
             })
         })
     }

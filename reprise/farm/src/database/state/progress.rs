@@ -1,7 +1,9 @@
 //! How far a campaign has got, and what it may still hand out.
 
 use super::{FeatureDictionary, Suspect, Work, millis, price, span};
-use crate::api::{Ending, FarmId, LeaseId, Priority, SHRINKING_MAX, Source, Status, Version};
+use crate::api::{
+    Ending, FarmId, GateStage, LeaseId, Priority, SHRINKING_MAX, Source, Status, Version,
+};
 use rangemap::RangeSet;
 use reprise_campaign::{Goal, GuidedTotals, Mode};
 use reprise_driver::runner::BuildId;
@@ -35,6 +37,10 @@ const DOUBLINGS_MAX: u64 = 17;
 const BUDGET_OF_A_CORE: Duration = Duration::from_secs(30);
 /// How long a worker's place in such a search is kept between two leases.
 const PLACE_KEPT: i64 = 2_000;
+/// A standing hunt's corpus is run again for its lines after this much search, and then each time that the
+/// search has grown so many times. That may take some core-minutes.
+const FIRST_COVERAGE_AT: Duration = Duration::from_secs(300);
+const COVERAGE_GROWTH: u32 = 4;
 /// What a seed is taken to cost until one has been measured.
 const GUESS: Duration = Duration::from_secs(1);
 /// The start of 2025, in milliseconds. Leases' numbers count from there, which lasts for 34 years.
@@ -81,6 +87,15 @@ pub struct Progress {
     /// Whether they did before it was reopened.
     #[serde(default)]
     pub had_passed: bool,
+
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gate: Option<GateStage>,
+    /// Whether it has jobs that look for the lines which its runs reach.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_covering: bool,
+    /// Its [search's CPU time](Progress::search_cpu) when the last of those were added.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub covered_at: Duration,
 
     /// Each of the goal's seeds is either here, or leased, or checked.
     pub unissued: RangeSet<u64>,
@@ -213,6 +228,9 @@ impl Progress {
             reopened: false,
             had_passed: false,
             has_passed: false,
+            gate: None,
+            is_covering: false,
+            covered_at: Duration::ZERO,
             unissued: [goal.seeds.numbers()].into(),
             seeds_leased: 0,
             seeds_checked: 0,
@@ -281,6 +299,38 @@ impl Progress {
     /// Whether it was stopped from outside, and so is to get no more work of any kind.
     pub fn is_abandoned(&self) -> bool {
         matches!(self.ending, Some(Ending::Cancelled | Ending::Broken(_)))
+    }
+
+    /// Whether its goal is incomplete, so that it has no work but its gate's first step.
+    pub fn is_unprepared(&self) -> bool {
+        self.gate == Some(GateStage::Unprepared)
+    }
+
+    /// Whether the farm is going to compare its failures with a base. Its findings may then be renamed.
+    pub fn awaits_comparison(&self) -> bool {
+        self.gate.is_some_and(|stage| stage != GateStage::Compared)
+            && self.goal.base.is_some()
+            && matches!(self.ending, None | Some(Ending::Complete | Ending::Limit))
+    }
+
+    /// Whether its results are final, with their comparison.
+    pub fn is_concluded(&self) -> bool {
+        self.finished.is_some() && self.gate != Some(GateStage::Comparing)
+    }
+
+    /// Forgets a comparison, which is over or is to be made again.
+    pub fn drop_comparison(&mut self) {
+        if let Some(stage @ (GateStage::Comparing | GateStage::Compared)) = &mut self.gate {
+            *stage = GateStage::Prepared;
+        }
+    }
+
+    /// Whether a standing hunt has searched so much longer that its line coverage is out of date.
+    pub fn is_due_for_coverage(&self) -> bool {
+        self.is_standing()
+            && !self.is_covering
+            && self.ending.is_none()
+            && self.search_cpu() >= FIRST_COVERAGE_AT.max(self.covered_at * COVERAGE_GROWTH)
     }
 
     /// Whether none of its seeds has been checked or leased yet.
@@ -424,6 +474,7 @@ impl Progress {
     /// Has it grouped, and finished, again after a late failure. The time between is not counted.
     pub fn reopen(&mut self, now: i64) {
         if let Some(finished) = self.finished.take() {
+            self.drop_comparison();
             self.had_passed |= self.has_passed;
             (self.reopened, self.has_passed) = (true, false);
             self.started = self.started.map(|started| started + now - finished);
@@ -440,6 +491,7 @@ impl Progress {
             (seeds.ceil() as u64).saturating_sub(self.seeds_leased)
         });
         match self.ending {
+            _ if self.is_unprepared() => 0,
             Some(_) => self.wanted().map(|seeds| seeds.end - seeds.start).sum(),
             None => unissued.min(affordable),
         }
@@ -510,7 +562,8 @@ impl Progress {
     }
 
     pub fn elapsed(&self, now: i64) -> Duration {
-        span(self.started.map_or(0, |started| self.finished.unwrap_or(now) - started))
+        let until = self.finished.filter(|_| self.is_concluded()).unwrap_or(now);
+        span(self.started.map_or(0, |started| until - started))
     }
 
     /// The CPU time that counts against the budget.
@@ -540,7 +593,8 @@ impl Progress {
 
     /// Notes that a worker has held one of its leases, and been in touch, from `since` until `now`.
     pub fn note_service(&mut self, since: i64, now: i64) {
-        if self.rechecking == 0 && self.goal.time_limit.is_some() && self.finished.is_none() {
+        let is_searching = self.rechecking == 0 && self.finished.is_none() && !self.is_unprepared();
+        if is_searching && self.goal.time_limit.is_some() {
             self.served += span((now - since.max(self.served_until)).max(0));
             self.served_until = self.served_until.max(now);
         }
@@ -559,7 +613,7 @@ impl Progress {
 
     /// `goal` is the whole goal, with its profile.
     pub fn status(self, id: FarmId, goal: Goal, now: i64) -> Status {
-        let elapsed = self.elapsed(now);
+        let (elapsed, finished) = (self.elapsed(now), self.is_concluded());
         let done = match self.ending {
             Some(Ending::Limit) if !(goal.first && self.has_found) => 1.0,
             _ => goal.done(self.seeds_checked, self.search_cpu(), self.served),
@@ -578,7 +632,9 @@ impl Progress {
             priority: self.priority,
             submitted: self.submitted / 1000,
             ending: self.ending,
-            finished: self.finished.is_some(),
+            finished,
+            gate: self.gate,
+            is_covering: self.is_covering,
             reopened: self.reopened,
             passed: self.has_passed,
             guided_runs: self.guided_runs,

@@ -104,6 +104,13 @@ pub enum JobKind {
     Run(String, Option<BuildId>),
     /// Make the comparison that has this job's campaign.
     Judge,
+    /// Complete a gate's goal.
+    Prepare,
+    /// Give a gate's verdict, which holds only while its [grouping input](super::Progress::grouping_input)
+    /// is this.
+    Conclude([u64; 4]),
+    /// Find the lines that some of the campaign's runs reach.
+    Cover,
 }
 
 /// A seed that had different traces on two machines.
@@ -237,7 +244,15 @@ impl Job {
 
     /// Whether its campaign's results may depend on it.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self.kind, JobKind::Diagram(_) | JobKind::Run(..))
+        !matches!(
+            self.kind,
+            JobKind::Diagram(_) | JobKind::Run(..) | JobKind::Conclude(_) | JobKind::Cover
+        )
+    }
+
+    /// Whether it can be done before its campaign's goal is complete.
+    pub fn is_preparation(&self) -> bool {
+        matches!(self.kind, JobKind::Prepare | JobKind::Run(..))
     }
 
     pub fn has_waited(&self, now: i64) -> bool {

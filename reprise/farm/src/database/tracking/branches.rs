@@ -7,7 +7,8 @@ use super::ancestry::Ancestry;
 use super::commits::Commits;
 use super::row::Row;
 use crate::api::{
-    Commit, Ending, FarmId, FollowedBranch, Key, Priority, Role, Source, Submission, TokenInfo,
+    Commit, Ending, FarmId, FollowedBranch, GateRequest, Key, Priority, Role, Source, Submission,
+    TokenInfo,
 };
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::Progress;
@@ -212,6 +213,8 @@ impl Branch {
             goal.budget = goal.budget.map(|budget| budget.saturating_sub(first.search_cpu()));
             goal.time_limit = first.time_left();
         }
+        // The declarations of a gate's goal may be still to come.
+        let gate = read::progress(sql, head.campaign)?.is_unprepared().then(GateRequest::default);
         let (branch, commit) = (self.name.clone(), head.commit.clone());
         Ok(Submission {
             key: Key(self.key(head.since, head.flooded.is_some())),
@@ -221,6 +224,7 @@ impl Branch {
             priority: Priority::Background,
             corpus,
             rechecks: Vec::new(),
+            gate,
             source: Some(Source {
                 branch,
                 commit,

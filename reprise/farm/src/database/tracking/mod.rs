@@ -12,6 +12,7 @@ mod commits;
 mod comparisons;
 mod head;
 mod read;
+mod release;
 mod reruns;
 mod row;
 mod sightings;

@@ -181,7 +181,7 @@ type Rows = BTreeMap<(String, String), Row>;
 
 fn outcome(progress: &Progress) -> &'static str {
     match progress.ending {
-        _ if progress.finished.is_none() => "running",
+        _ if !progress.is_concluded() => "running",
         _ if progress.has_passed => "passed",
         _ if progress.findings > 0 || progress.seeds_failed > 0 => "failed",
         Some(Ending::Complete | Ending::Limit) => "finished",

@@ -5,6 +5,7 @@ use crate::api::{Ending, FarmId, Priority, Role, Source, Status, Submission, Tok
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{JobKind, Progress};
 use crate::database::{Database, Error, read, tracking};
+use std::collections::BTreeSet;
 
 /// Scheduling reads every open campaign, so no one user may make that slow.
 const UNFINISHED_MAX: usize = 100;
@@ -60,8 +61,11 @@ impl Transaction<'_> {
                      WHERE open = 1 AND owner = $1";
         let open = self.sql.later::<Json<Progress>>(query, values![owner]);
         let touch = "UPDATE builds SET used = $2 WHERE id = $1 RETURNING bytes";
-        if self.sql.maybe::<u64>(touch, values![build_id.as_str(), self.now])?.is_none() {
-            return Err(Error::Unknown(format!("build {build_id}")));
+        let base = goal.base.iter().filter(|_| submission.gate.is_some());
+        for build in BTreeSet::from_iter(base.chain([build_id])) {
+            if self.sql.maybe::<u64>(touch, values![build.as_str(), self.now])?.is_none() {
+                return Err(Error::Unknown(format!("build {build}")));
+            }
         }
         let open = open.rows()?;
         let own = || open.iter().map(|Json(it)| it).filter(|it| it.finished.is_none());
@@ -88,6 +92,7 @@ impl Transaction<'_> {
         );
         let source = tracking::note_source(self.sql, (id, owner), submission, &source)?;
         self.campaigns.row(id).source = source;
+        submission.gate.iter().for_each(|request| self.begin_gate(id, request));
         tracking::note_change(self.sql, id, false);
         tracing::info!(campaign = %id, owner, build = %build_id, seeds = %goal.seeds, "submitted");
         Ok(id)
@@ -108,6 +113,7 @@ impl Transaction<'_> {
             }
         }
         self.jobs.retain(|_, job| job.campaign != id);
+        self.give_up_comparison(id);
         let progress = self.campaigns.row(id);
         progress.awaiting_since = None;
         if !progress.is_abandoned() {

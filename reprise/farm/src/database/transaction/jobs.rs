@@ -79,6 +79,13 @@ impl Transaction<'_> {
                 "UPDATE comparisons SET presence = $2 WHERE campaign = $1",
                 values![campaign, Json(presence)],
             ),
+            (JobKind::Prepare, End::Prepared(goal), _) => self.take_goal(campaign, goal),
+            // A late failure has come, and another job will see that too.
+            (JobKind::Conclude(input), ..) if !self.is_comparison_current(campaign, input) => {}
+            (JobKind::Conclude(_), End::Concluded(conclusion), _) => {
+                self.take_conclusion(campaign, conclusion)?
+            }
+            (JobKind::Cover, End::Covered(lines), _) => self.add_lines(campaign, lines)?,
             (JobKind::Run(..), End::Yielded, _) => return self.requeue(id, 0, "it had its turn"),
             (JobKind::ShortRuns(_), ..) => return self.requeue(id, 0, "it had its turn"),
             (JobKind::Finish(_), ..) if batch.tally.totals.guided.second_runs > 0 => {}
@@ -153,7 +160,12 @@ impl Transaction<'_> {
                 }
                 JobKind::Locate(mismatch) => self.record_mismatch(campaign, &mismatch),
                 JobKind::Finish(_) => self.give_up_short_run(campaign, id, why)?,
-                JobKind::ShortRuns(_) => self.abandon(campaign, Ending::Broken(why.into()))?,
+                JobKind::ShortRuns(_) | JobKind::Prepare => {
+                    self.abandon(campaign, Ending::Broken(why.into()))?
+                }
+                JobKind::Conclude(input) if self.is_comparison_current(campaign, input) => {
+                    self.give_up_comparison(campaign)
+                }
                 JobKind::Recheck(seen_in, finding) => {
                     self.end_recheck(campaign, seen_in, &Recheck::given_up(finding, why))?
                 }

@@ -58,6 +58,7 @@ impl Transaction<'_> {
             corpus: None,
             rechecks: Vec::new(),
             source: None,
+            gate: None,
         };
         let id = self.start(owner, &submission)?;
         let progress = self.campaigns.row(id);

@@ -13,6 +13,7 @@
 mod campaigns;
 mod failure_types;
 mod failures;
+mod gates;
 mod grants;
 mod jobs;
 mod leases;
@@ -34,7 +35,9 @@ pub(super) use named_failures::{Named, Run};
 
 use crate::api::{FarmId, Interval, LeaseId, Mark, Priority};
 use crate::database::sql::{Json, Later, Packed, Row, Sql, values};
-use crate::database::state::{Farm, Job, Lease, LedgerEntry, Progress, Worker, millis, span};
+use crate::database::state::{
+    Farm, Job, JobKind, Lease, LedgerEntry, Progress, Worker, millis, span,
+};
 use crate::database::{Database, Error, LAYOUT, Settings};
 use crate::side_by_side::side_by_side;
 use leases::Grant;
@@ -364,9 +367,13 @@ impl Transaction<'_> {
     }
 
     fn save_campaigns(&mut self) {
-        self.campaigns.values_mut().for_each(|progress| progress.shrinking = 0);
-        for job in self.jobs.values().filter(|job| job.is_long()) {
-            self.campaigns.row(job.campaign).shrinking += 1;
+        for progress in self.campaigns.values_mut() {
+            (progress.shrinking, progress.is_covering) = (0, false);
+        }
+        for job in self.jobs.values() {
+            let progress = self.campaigns.row(job.campaign);
+            progress.shrinking += usize::from(job.is_long());
+            progress.is_covering |= job.kind == JobKind::Cover;
         }
         let with_jobs: BTreeSet<_> = self.jobs.values().map(|job| job.campaign).collect();
         let had_jobs: BTreeSet<_> = self.jobs.removed().map(|(_, job)| job.campaign).collect();

@@ -206,7 +206,8 @@ impl Transaction<'_> {
             progress.seeds_cpu += totals.cpu;
             progress.seeds_held += held;
         }
-        let is_wanted = progress.finished.is_none() || !piece.batch.checked.is_empty();
+        let is_wanted =
+            !progress.is_concluded() || progress.is_covering || !piece.batch.checked.is_empty();
         if is_wanted && piece.batch.tally != Tally::default() {
             progress.cpu += totals.cpu;
             progress.shrink_cpu += totals.shrink_cpu;

@@ -39,7 +39,8 @@ impl Database {
             Ok((tx.now, tx.farm.resumed))
         })?;
         let is_due = |(id, progress): (FarmId, Progress)| {
-            (progress.trouble.is_some() || progress.awaiting_since.is_some()).then_some(id)
+            let has_trouble = progress.trouble.is_some() || progress.awaiting_since.is_some();
+            (has_trouble || progress.is_due_for_coverage()).then_some(id)
         };
         let sweep = |campaigns: &[FarmId]| {
             self.transaction_on(campaigns, |tx| {
@@ -48,6 +49,11 @@ impl Database {
                     tx.expire(now - life)?;
                 }
                 tx.judge_builds(now - life)?;
+                let due =
+                    tx.campaigns.iter().filter(|(_, progress)| progress.is_due_for_coverage());
+                for id in Vec::from_iter(due.map(|(&id, _)| id)) {
+                    tx.queue_coverage(id)?;
+                }
                 tx.account_for_names()
             })
         };
@@ -144,6 +150,7 @@ impl Transaction<'_> {
             corpus: None,
             rechecks: Vec::new(),
             source: None,
+            gate: None,
         };
         self.farm.canary_running = Some(self.start("(canary)", &submission)?);
         Ok(())

@@ -114,6 +114,9 @@ impl Transaction<'_> {
         let place = match work {
             Work::Seeds { start, .. } => Some(start - goal.seeds.numbers().start),
             Work::Job(id) if self.jobs[&id].is_search() => None,
+            Work::Job(id) if self.jobs[&id].kind == JobKind::Cover => {
+                return Search { corpus: progress.corpus.clone(), ..Search::default() };
+            }
             Work::Job(_) => return Search::default(),
         };
         let limits =
@@ -197,6 +200,10 @@ impl TaskSpecs {
                 },
                 JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
                 JobKind::Judge => Task::Judge(self.subject(job)?),
+                JobKind::Prepare | JobKind::Conclude(_) => {
+                    Task::Gate { step: self.subject(job)?, base: goal.base.clone() }
+                }
+                JobKind::Cover => Task::Cover(self.subject(job)?),
                 JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
                 JobKind::Expand(seed, _) => Task::Expand(seed),
                 JobKind::Run(ref loan, ref other_build) => {
@@ -206,7 +213,7 @@ impl TaskSpecs {
         };
         // A coordinator never parses a profile. One that is nested deeply would overflow its stack.
         let mut search = search.clone();
-        if goal.profile.is_none() && matches!(task, Task::Seeds { .. } | Task::ShortRuns(_)) {
+        if goal.profile.is_none() && (task.is_search() || matches!(task, Task::Cover(_))) {
             search.corpus = goal.corpus_name(system);
         }
         let (build_id, goal) = (terms.build.clone(), goal.clone());

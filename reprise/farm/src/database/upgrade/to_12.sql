@@ -45,3 +45,12 @@ CREATE TABLE bases (
     build    TEXT NOT NULL,
     PRIMARY KEY (revision, system, package)
 );
+
+DROP INDEX IF EXISTS campaigns_by_revision;
+CREATE INDEX campaigns_by_revision ON campaigns (revision);
+
+DROP TABLE IF EXISTS planted;
+CREATE TABLE planted (
+    system TEXT PRIMARY KEY,
+    bugs   TEXT NOT NULL
+);

@@ -28,6 +28,9 @@ impl Executor {
     pub fn start(program: &Path, spec: &ExecutorSpec) -> io::Result<(Executor, PieceStream)> {
         let mut command = Command::new(program);
         command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
+        // A borrower has a thread for each lent core, and glibc would reserve 64 MiB of the executor's
+        // address space for each.
+        command.env("MALLOC_ARENA_MAX", "4");
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let pieces = BufReader::new(child.stdout.take().expect("it is piped"));
         let executor = Executor { child, is_draining: false };

@@ -3,7 +3,7 @@
 use super::Equipment;
 use super::process::{LeaseError, Report};
 use crate::api::{
-    End, Key, LOAN_BEAT, LeaseId, LentRun, LoanReply, LoanRequest, ORDER_BYTES_MAX, Order,
+    Assignment, End, Key, LOAN_BEAT, LentRun, LoanReply, LoanRequest, ORDER_BYTES_MAX, Order,
 };
 use crate::{Cores, Loan};
 use reprise_driver::runner::{Build, Runner};
@@ -23,7 +23,7 @@ const TICK: Duration = Duration::from_millis(100);
 
 /// Makes the runs that a loan's borrower orders.
 pub fn help(
-    lease: LeaseId,
+    &Assignment { lease, ref goal, .. }: &Assignment,
     (key, equipment): (&Key, &Equipment),
     runners: &mut [&mut Runner],
     report: &mut Report,
@@ -35,6 +35,9 @@ pub fn help(
             let _ = beating.about_loan(&LoanRequest::Alive(lease));
         }
     });
+    // A gate borrows only to judge.
+    let charge =
+        if goal.base.is_some() { Report::charge_judging } else { Report::charge_shrinking };
     let (began, mut last_run, mut answer) = (Instant::now(), Instant::now(), None);
     while began.elapsed() < TURN && last_run.elapsed() < IDLE_MAX {
         match client.about_loan(&LoanRequest::Next(lease, answer.take())) {
@@ -44,7 +47,7 @@ pub fn help(
                     let runner = runners.iter_mut().find(|it| *it.build().id() == order.build)?;
                     order.mode.run(runner, &order.plan).ok()
                 });
-                run.iter().for_each(|run| report.charge_shrinking(run.cpu));
+                run.iter().for_each(|run| charge(report, run.cpu));
                 let run = run.map(|run| LentRun { worker: equipment.worker, run });
                 let text = run.and_then(|run| serde_json::to_string(&run).ok());
                 answer = text.filter(|it| it.len() <= ORDER_BYTES_MAX).map(|it| (number, it));

@@ -4,6 +4,8 @@
 //! pieces of results to its standard output, each a line of JSON.
 
 mod corpus;
+mod cover;
+mod gate;
 mod handle;
 mod judge;
 mod lending;
@@ -12,10 +14,11 @@ mod sample;
 mod seeds;
 mod tasks;
 
+pub use gate::{GateCase, Gatekeeper};
 pub use handle::{Executor, PieceStream};
 pub use process::run_helper_if_asked;
 
-use crate::api::{Address, Assignment, Key};
+use crate::api::{Address, Assignment, Dossier, Key};
 use reprise_driver::runner::BuildId;
 use reprise_plan::Seed;
 use serde::{Deserialize, Serialize};
@@ -48,6 +51,8 @@ pub(super) struct Equipment {
     pub other_executable: Option<PathBuf>,
     /// The worker's copy of its corpus, which grows.
     pub corpus: Option<PathBuf>,
+    /// If its task is a step of a gate.
+    pub dossier: Option<Box<Dossier>>,
 }
 
 #[derive(Serialize, Deserialize)]

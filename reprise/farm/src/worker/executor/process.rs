@@ -1,9 +1,11 @@
 //! An executor's `main`, and its way of reporting.
 
-use super::{ARGUMENT, ExecutorSpec, Instruction, PIECE_BYTES_MAX, tasks};
+use super::{ARGUMENT, ExecutorSpec, Gatekeeper, Instruction, PIECE_BYTES_MAX, tasks};
 use crate::api::abridge::abridge_results;
 use crate::api::{Assignment, End, Piece};
 use crate::sandbox::{Sandbox, Timeouts};
+use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use reprise_driver::runner::{Build, Runner};
 use reprise_plan::Seed;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
@@ -26,7 +28,7 @@ pub type LeaseError = Box<dyn std::error::Error + Send + Sync>;
 
 /// Returns only if this process was not started by a worker, as an executor or as a build's
 /// launcher. A program that runs a worker calls this before it does anything else.
-pub fn run_helper_if_asked() {
+pub fn run_helper_if_asked(gatekeeper: Gatekeeper) {
     crate::sandbox::launch_if_asked();
     if std::env::args_os().nth(1).is_none_or(|first| first != ARGUMENT) {
         return;
@@ -37,7 +39,7 @@ pub fn run_helper_if_asked() {
         serde_json::from_str(&line).map_err(LeaseError::from).and_then(confined_runner);
     let mut search = None;
     for instruction in listen() {
-        let (assignment, equipment) = match instruction {
+        let (assignment, mut equipment) = match instruction {
             Instruction::Do(assignment, equipment) => (assignment, equipment),
             Instruction::Drain => continue,
             Instruction::Expand(seed, profile) => {
@@ -54,7 +56,7 @@ pub fn run_helper_if_asked() {
             let other =
                 assignment.task.other_build().cloned().zip(equipment.other_executable.clone());
             let other = other.map(|(id, executable)| sandbox.confine(&Build::new(id, executable)));
-            let equipped = (&equipment, other.as_ref());
+            let equipped = (&mut equipment, other.as_ref(), gatekeeper);
             let end = tasks::perform(&assignment, equipped, &mut runner, &mut search, &mut report)?;
             report.finish(end).map(|()| (runner, sandbox))
         });
@@ -103,6 +105,13 @@ pub fn is_draining() -> bool {
     DRAINING.load(Relaxed)
 }
 
+/// The CPU time of this process, and of its builds' processes that have ended.
+pub fn cpu_so_far() -> Duration {
+    let usages = [UsageWho::RUSAGE_SELF, UsageWho::RUSAGE_CHILDREN].into_iter().flat_map(getrusage);
+    let times = usages.flat_map(|usage| [usage.user_time(), usage.system_time()]);
+    times.map(|time| Duration::from_micros(time.num_microseconds().cast_unsigned())).sum()
+}
+
 /// The results that the worker does not have yet.
 pub struct Report {
     pub piece: Piece,
@@ -129,6 +138,29 @@ impl Report {
     pub fn charge_shrinking(&mut self, cpu: Duration) {
         self.charge(cpu);
         self.piece.batch.tally.totals.shrink_cpu += cpu;
+    }
+
+    /// The same, for what comes before and after a search, and is no part of its budget.
+    pub fn charge_judging(&mut self, cpu: Duration) {
+        self.charge(cpu);
+        self.piece.batch.tally.totals.recheck_cpu += cpu;
+    }
+
+    /// Does some work on another thread, and meanwhile shows the worker that this process is alive.
+    pub fn while_waiting_for(
+        &mut self,
+        work: impl FnOnce() -> Result<End, LeaseError> + Send,
+    ) -> Result<End, LeaseError> {
+        let (sender, done) = mpsc::channel();
+        std::thread::scope(|scope| {
+            scope.spawn(move || sender.send(work()));
+            loop {
+                match done.recv_timeout(REPORT_EVERY) {
+                    Err(mpsc::RecvTimeoutError::Timeout) => self.send_if_due()?,
+                    end => return end?,
+                }
+            }
+        })
     }
 
     /// Hands over a failure at once, and anything else now and then.

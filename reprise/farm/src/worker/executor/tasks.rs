@@ -1,9 +1,9 @@
 //! Carries out each kind of [`Task`].
 
-use super::Equipment;
 use super::lending::{self, Limit};
 use super::process::{LeaseError, Report};
 use super::seeds::CampaignSearch;
+use super::{Equipment, Gatekeeper};
 use crate::api::abridge::abridge;
 use crate::api::{Assignment, End, Repetition, SHRINKING_MAX, SpotCheck, Task};
 use reprise_campaign::{Analysis, Finding, Goal, RecheckTask};
@@ -21,7 +21,7 @@ const EXPERIMENTS_MAX: Duration = Duration::from_secs(2);
 
 pub fn perform(
     assignment: &Assignment,
-    (equipment, other_build): (&Equipment, Option<&Build>),
+    (equipment, other_build, gatekeeper): (&mut Equipment, Option<&Build>, Gatekeeper),
     runner: &mut Runner,
     search: &mut Option<CampaignSearch>,
     report: &mut Report,
@@ -52,10 +52,17 @@ pub fn perform(
             let builds = [runner.build(), other_build.expect("its task has one")];
             return super::judge::judge(builds, comparison, equipment, report);
         }
+        Task::Gate { step, .. } => {
+            let builds = (runner.build(), other_build);
+            return super::gate::take_step((step, goal), builds, (equipment, gatekeeper), report);
+        }
+        Task::Cover(share) => {
+            return super::cover::cover((share, goal), runner.build(), corpus, report);
+        }
         Task::Run { loan, .. } => {
             let mut other = other_build.map(Runner::new);
             let mut runners = Vec::from_iter([runner].into_iter().chain(&mut other));
-            return lending::help(assignment.lease, (loan, equipment), &mut runners, report);
+            return lending::help(assignment, (loan, equipment), &mut runners, report);
         }
     }
     Ok(End::Done)
