@@ -161,6 +161,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
 - [Cores that stay with one search](cores-that-stay.md)
+- [Taking turns](taking-turns.md), with ten users for each core
 - [A hunt that never ends](a-hunt-that-never-ends.md)
 - [Workers check that the database remembered](checking-that-the-database-remembered.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)
@@ -168,6 +169,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Builds and corpora as chunks](builds-as-chunks.md)
 - [Triage borrows the farm's cores](borrowing-cores.md)
 - [One row for each finding on each branch](following-branches.md)
+- [A gate is one job](a-gate-is-one-job.md)
+- [A page for each commit](a-page-for-each-commit.md)
 - [Two copies of a database, and one store](copies-of-a-database.md)
 - [Rehearsing the large runs](rehearsing-the-large-runs.md)
 - [The large runs](the-large-runs.md)

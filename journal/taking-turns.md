@@ -1,18 +1,21 @@
-# Processes that need the same addresses
+# Taking turns
 
-**Problem.** All programs run in one real address space. A forked child needs its parent's addresses, and so does each process of a program that is linked at a fixed address,
-as Go's are. At each switch all their pages were moved with `mremap`. That was two thirds of a run of SQLite with two processes, over 80% of PostgreSQL's, and 22% of etcd's.
+## The problem
 
-| Option | Cost of a switch | Verdict |
-|---|---|---|
-| Move every page with `mremap` | A call for each mapping, and a walk of its page tables: 1 ms for SQLite, 5 ms for PostgreSQL | Replaced |
-| **Leave the pages in place, and exchange by copying those that differ and are in use** | Two copies of each open page, and no call | Chosen. See `memory/region` |
-| A real process for each guest | 5 µs for a futex, and as much again for each system call unless the simulated kernel moves too | **Not built** |
+With ten users for each core, 73% of the cores' time went on runs, and a campaign could wait 158 s for its next.
 
-A page is split at its first store, and opened at its next fault. Nothing says when it is no longer used, so it is closed after a lease of 32 exchanges, which grows if it is wanted again at once.
+- A lease was half a second by plan, but went on until its seeds' short runs were made, which took up to 15 s.
+- The next lease was another user's, so each began in a new process, which loaded its build and its corpus, and forgot what it had learnt.
+- The user with the least CPU time came first. One long lease put a user behind all the others for many rounds.
 
-What is left for real processes to gain is the copying and the kernel's part in it. In profiles of hunts, `memmove` is 4 to 7% of Python, etcd and MinIO, and was 18% of SQLite with its mapped file.
-All of `mprotect` is 2 to 10%. Two different programs at one fixed address, such as Node and Debian's Python, still move their code by `mremap`: 20 calls there and back, and 3 to 7% of the time.
-So the bound is about 1.2 times, before real processes pay for their own switches, for about 3,000 lines. That is an estimate, and not the comparison of two built designs.
+## The decision
 
-The change was not timed by itself. SQLite, whose cost was nearly all switching, shows its size best: see [the cost of a hunt](cost-of-executables.md).
+This applies only while searching users outnumber cores.
+
+- **A lease has a turn:** 20 s times the cores for each user, and at least a second. It starts no run after that, and its remaining short runs go to the campaign's next lease.
+- **A worker parks the search's process** until its next turn, and tells the coordinator which it has. It parks at most 16 processes and 2 GiB for each core, and none unless a third of the machine's memory is free. If there is no room the newcomer is dropped, since turns come round in order, and the oldest is needed first.
+- **A user whose turn is 20 s overdue comes first.** One whose run took several turns waits as many rounds, so slow runs buy no larger share.
+
+Longer leases would have raised the useful share alone, and the wait with it. Stopping a process in mid-run would bound the wait even with slow runs, but a run's time limit would then have to leave out the stops.
+
+`reprise/farm/bench crowd` measures both figures.

@@ -132,8 +132,8 @@ fn workers_find_the_changed_lines_that_no_run_reaches() {
     let _workers = ["east", "west"].map(|name| cluster.work(name));
     cluster.workdir.plant("base", &[]);
     let head = cluster.workdir.plant("head", &[]);
-    cluster.workdir.edit_source("base", "spec.settings.push(Setting { name: \"lot\"", "////");
-    cluster.workdir.edit_source("base", "let rule = \"[settings.spare]\\nrange = [1, 9]", "///");
+    cluster.workdir.edit_source("base", "let mut spec = Testbed::spec();", "//");
+    cluster.workdir.edit_source("base", "default: 0, min: 0, max: 9 }", "default: 1");
     let gate = format!("hunt {head} --base ./base --seeds 0..8 -j1");
     let here = cluster.workdir.json(0, &format!("{gate} --state local"))["lines"]["changed"].take();
     assert!(here["lines"] == 2 && here["unreached"].as_object().unwrap().len() == 1, "{here:#}");

@@ -4,7 +4,7 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Raise the last number with any change to the messages, or to what they mean.
-const TEXT: &str = concat!("reprise/", env!("CARGO_PKG_VERSION"), "+8");
+const TEXT: &str = concat!("reprise/", env!("CARGO_PKG_VERSION"), "+9");
 /// The `User-Agent` of the versions that did not say which they were. It is their HTTP library's,
 /// which other tools use too, so it is refused only for the requests that lead to a verdict.
 const UNVERSIONED: &str = "ureq/";

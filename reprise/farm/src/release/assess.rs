@@ -29,7 +29,10 @@ impl Assessment {
         let (answer, reason) = match count(Standing::Open) {
             0 => match doubt(hunts, (catalog, &totals), &promises, &findings) {
                 Some(doubt) => (Safety::Unknown, doubt),
-                None if findings.is_empty() => (Safety::NothingFound, "No run has failed.".into()),
+                None if findings.is_empty() => (
+                    Safety::NothingFound,
+                    format!("No failure in {}.", counted(runs(&totals), "run")),
+                ),
                 None => (Safety::NothingFound, "Only accepted bugs have been met.".into()),
             },
             open => (Safety::Unsafe, format!("It has {}.", counted(open, "open finding"))),
