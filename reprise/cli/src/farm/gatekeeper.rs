@@ -65,16 +65,16 @@ fn conclude(GateCase { head, base, dossier, loan }: GateCase) -> Result<Conclusi
 
 /// A state directory in which these findings are those of earlier hunts.
 fn scratch_state(
-    earlier: &[(BuildId, Finding)],
+    earlier: &[(BuildId, Vec<Finding>)],
     catalog: &Catalog,
     goal: &Goal,
 ) -> Result<(TempDir, State)> {
     leave_signals_alone();
     let folder = TempDir::with_prefix("reprise-gate-").context("cannot make a temporary folder")?;
     let state = State::open(folder.path())?;
-    for of_build in earlier.chunk_by(|(one, _), (other, _)| one == other) {
-        let campaign = state.create_campaign(&of_build[0].0, catalog, &Goal::new(goal.seeds))?.id;
-        let findings = of_build.iter().map(|(_, finding)| (finding.clone(), Vec::new()));
+    for (build, findings) in earlier {
+        let campaign = state.create_campaign(build, catalog, &Goal::new(goal.seeds))?.id;
+        let findings = findings.iter().map(|finding| (finding.clone(), Vec::new()));
         state.replace_findings(campaign, &Vec::from_iter(findings))?;
     }
     Ok((folder, state))

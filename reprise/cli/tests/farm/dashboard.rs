@@ -238,6 +238,7 @@ fn hunt_with_a_lying_worker(cluster: &Cluster) -> (String, String) {
     let (holding, failures, builds, pieces) = Default::default();
     let mut exchange = Exchange {
         corpora: Default::default(),
+        searches: Vec::new(),
         key,
         name,
         machine,

@@ -255,6 +255,7 @@ impl Exchange {
         require(self.failures.len() <= FAILURE_NAMES_MAX, "`failures` may have at most 4096")?;
         require(self.marks.len() <= MARKS_MAX, "`marks` may have at most 256")?;
         require(self.builds.len() <= 256, "`builds` may have at most 256")?;
+        require(self.searches.len() <= 16_384, "`searches` may have at most 16,384")?;
         require(self.corpora.len() <= 16, "`corpora` may have at most 16")?;
         self.corpora.keys().try_for_each(|corpus| name("corpora", corpus))?;
         require(self.pieces.len() <= PIECES_MAX, "`pieces` may have at most 1024")?;

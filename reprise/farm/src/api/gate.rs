@@ -47,9 +47,9 @@ pub enum GateStep {
 /// What a worker needs for a [`GateStep`], besides the builds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Dossier {
-    /// The base's own findings, and the open ones that other gates have inherited, each with its build.
-    /// The earliest come first.
-    pub earlier: Vec<(BuildId, Finding)>,
+    /// The base's own findings, and the open ones that other gates have inherited, with their receipts.
+    /// Each campaign's are listed with its build, the earliest first.
+    pub earlier: Vec<(BuildId, Vec<Finding>)>,
     /// The campaign, if it is to be compared. The worker fetches that apart.
     pub results: Option<Import>,
 }

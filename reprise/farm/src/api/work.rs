@@ -63,6 +63,9 @@ pub struct Exchange {
     pub marks: Vec<Mark>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
+    /// The campaigns whose searches it has kept since their last turns, and can go on with at once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub searches: Vec<FarmId>,
     /// The corpora that it is using, and [until when](News::until) it has their additions.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub corpora: BTreeMap<String, i64>,
@@ -87,6 +90,7 @@ impl Exchange {
             failures,
             marks: Vec::new(),
             builds,
+            searches: Vec::new(),
             corpora,
             pieces,
         }
@@ -197,6 +201,10 @@ pub struct Search {
     /// other lease should be lined up behind it then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_its_core: bool,
+    /// If the farm has more users than cores, the time after which the lease is to end. Its search is then
+    /// worth keeping until its next turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Duration>,
     /// Failure types of which a standing hunt has enough short runs, by their digests. One in so many
     /// more is sent, and the rest are only counted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -5,7 +5,7 @@
 //! 3. Choose new work from a snapshot, and lease it under the locks of the chosen campaigns.
 
 use crate::api::{Exchange, ExchangeReply, FarmId, LeaseId, Piece, digest};
-use crate::database::schedule::{Choice, Order, Scheduler};
+use crate::database::schedule::{AtHand, Choice, Order, Scheduler};
 use crate::database::sql::{Later, Sql, values};
 use crate::database::state::{Lease, Worker, millis, span};
 use crate::database::{Database, Error, marks};
@@ -231,8 +231,10 @@ impl Database {
                 worker: worker.id,
                 campaign: lease.campaign,
                 choice: Choice::Again(id),
+                turn: None,
             });
-            let new = std::iter::from_fn(|| scheduler.choose(worker, &exchange.builds, &mut held));
+            let new =
+                std::iter::from_fn(|| scheduler.choose(worker, AtHand::of(exchange), &mut held));
             orders
                 .extend(again.chain(new).take(std::mem::take(want) as usize).map(|it| (place, it)));
         }
@@ -241,7 +243,7 @@ impl Database {
             let Some((lease, campaign)) = call.spare_lease() else { continue };
             call.may_make_way = false;
             let (worker, mut held) =
-                ((&call.worker, &*call.exchange.builds), call.open.values().cloned().collect());
+                ((&call.worker, AtHand::of(call.exchange)), call.open.values().cloned().collect());
             if let Some(order) = scheduler.choose_in_place_of(campaign, worker, &mut held) {
                 replaced.insert(orders.len(), lease);
                 orders.push((place, order));

@@ -16,10 +16,13 @@
 //! A search gets no more cores than the farm can record the failures of, or than its budget can keep
 //! for a while. In that case it keeps the same ones.
 //!
+//! With more users than cores, searches take short turns, and a user whose turn is overdue comes first in
+//! step 3. See journal/taking-turns.md.
+//!
 //! Choices are made from a snapshot, under no lock. What other coordinators choose meanwhile shows in
 //! the next snapshot, and is evened out then.
 
-use crate::api::{FarmId, LeaseId, SHRINKING_MAX};
+use crate::api::{Exchange, FarmId, LeaseId, SHRINKING_MAX};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Farm, Job, Lease, Progress, Shares, Worker, millis};
 use crate::database::{Error, read};
@@ -28,10 +31,14 @@ use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
-/// A lease is as long as the wait for a core may be. It is shorter where there are more users than
-/// cores, so that shares even out as quickly.
+/// A lease is as long as the wait for a core may be.
 const LEASE_MAX: Duration = Duration::from_secs(4);
-const LEASE_MIN: Duration = Duration::from_millis(500);
+/// Where users outnumber cores, all of them have a turn within this time. In shorter turns than the next, too
+/// much would go on starting and ending them.
+const ROUND: Duration = Duration::from_secs(20);
+const TURN_MIN: Duration = Duration::from_secs(1);
+/// A lease is granted before its core is free, and its last run ends after its turn.
+const LEASE_OVERHEAD: i64 = 2_000;
 /// With more, cores come free all the time, so leases are up to twice as long.
 const LARGE_FARM_CORES: f64 = 2_000.0;
 /// A user this far ahead of the others no longer goes first by submitting another campaign, or
@@ -46,6 +53,21 @@ pub(super) struct Order {
     pub worker: i64,
     pub campaign: FarmId,
     pub choice: Choice,
+    /// As in a [`Search`](crate::api::Search).
+    pub turn: Option<Duration>,
+}
+
+/// What a worker can go on with at no cost.
+#[derive(Clone, Copy)]
+pub(super) struct AtHand<'a> {
+    pub builds: &'a [BuildId],
+    pub searches: &'a [FarmId],
+}
+
+impl AtHand<'_> {
+    pub fn of(exchange: &Exchange) -> AtHand<'_> {
+        AtHand { builds: &exchange.builds, searches: &exchange.searches }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -116,6 +138,8 @@ struct User {
     is_searching: bool,
     /// Whether some of the leases may be far from their ends.
     has_slow_runs: bool,
+    /// The latest of its campaigns' [last turns](Progress::last_turn).
+    last_turn: Option<[i64; 2]>,
 }
 
 impl Scheduler {
@@ -157,15 +181,15 @@ impl Scheduler {
         })
     }
 
-    /// The next lease of a worker that has these builds at hand, if there is anything to do. It is
+    /// The next lease of a worker that has these things at hand, if there is anything to do. It is
     /// added to those that the worker has `held`.
     pub fn choose(
         &mut self,
         worker: &Worker,
-        builds: &[BuildId],
+        at_hand: AtHand<'_>,
         held: &mut Vec<Lease>,
     ) -> Option<Order> {
-        let pick = (0..2).find_map(|it| self.pick(it, worker, builds, held))?;
+        let pick = (0..2).find_map(|it| self.pick(it, worker, at_hand, held))?;
         self.order(pick, worker, held)
     }
 
@@ -174,10 +198,10 @@ impl Scheduler {
     pub fn choose_in_place_of(
         &mut self,
         campaign: FarmId,
-        (worker, builds): (&Worker, &[BuildId]),
+        (worker, at_hand): (&Worker, AtHand<'_>),
         held: &mut Vec<Lease>,
     ) -> Option<Order> {
-        let pick = (0..2).find_map(|it| self.pick(it, worker, builds, held))?;
+        let pick = (0..2).find_map(|it| self.pick(it, worker, at_hand, held))?;
         let place = match pick {
             Pick::Job(job) if !self.jobs[job].2.is_search() => self.jobs[job].1,
             Pick::Seeds(place) if self.campaigns[place].progress.seeds_checked == 0 => place,
@@ -228,14 +252,15 @@ impl Scheduler {
         (user.leases, user.used) = (user.leases + 1, user.used + time);
         user.has_slow_runs |= has_slow_runs(progress);
         self.burden += progress.burden_of_a_lease();
-        Some(Order { worker: worker.id, campaign: *id, choice })
+        let campaign = *id;
+        Some(Order { worker: worker.id, campaign, choice, turn: self.turn() })
     }
 
     fn pick(
         &mut self,
         tier: usize,
         worker: &Worker,
-        builds: &[BuildId],
+        at_hand: AtHand<'_>,
         held: &[Lease],
     ) -> Option<Pick> {
         let (now, cores) = (self.now, self.farm.cores());
@@ -300,12 +325,16 @@ impl Scheduler {
         let Some(least) = candidates.iter().map(|&it| user(it).had_used).min() else {
             return first_job.filter(|_| tier == 0 && running < cores * 3 / 4);
         };
-        let bonuses = self.bonuses(worker, builds);
+        let bonuses = self.bonuses(worker, at_hand);
         let share = self.cores_each() + 1;
         let claim = |&place: &usize| {
-            let Campaign { build, progress, .. } = &self.campaigns[place];
             let excess = user(place).leases.saturating_sub(share) as i64 * EXCESS_LEASE;
-            (user(place).used + excess - bonuses[*build], progress.used - bonuses[*build])
+            let of_user = user(place).used + excess - bonuses[place];
+            (
+                self.overdue_since(user(place)),
+                of_user,
+                self.campaigns[place].progress.used - bonuses[place],
+            )
         };
         let Some(place) = candidates.into_iter().filter(has_room).min_by_key(claim) else {
             return Some(Pick::Wait);
@@ -317,18 +346,41 @@ impl Scheduler {
         Some(pick)
     }
 
-    /// A worker keeps to the builds that it runs, or at least has, while that is nearly fair.
-    /// Otherwise every worker would fetch every build, and start each lease cold.
-    fn bonuses(&self, worker: &Worker, builds: &[BuildId]) -> Vec<i64> {
+    /// For each campaign. A worker keeps to the builds that it runs, or at least has, and to the searches that
+    /// it has kept, while that is nearly fair. Otherwise every worker would fetch every build, and start each
+    /// lease cold.
+    fn bonuses(&self, worker: &Worker, AtHand { builds, searches }: AtHand<'_>) -> Vec<i64> {
         let slack = millis(self.lease_time().min(LEASE_MAX)) * (self.cores_each() / 2) as i64;
         // A lead that is slight among two users would take minutes to pay back among forty.
-        let (slack, mut bonuses) = (slack.min(ADVANCE_MAX), vec![0; self.builds.len()]);
+        let (slack, mut of_builds) = (slack.min(ADVANCE_MAX), vec![0; self.builds.len()]);
         for (place, build) in builds.iter().enumerate().rev() {
             if let Some(&number) = self.builds.get(build) {
-                bonuses[number] = if place < worker.cores as usize { slack } else { slack / 2 };
+                of_builds[number] = if place < worker.cores as usize { slack } else { slack / 2 };
+            }
+        }
+        let mut bonuses = Vec::from_iter(self.campaigns.iter().map(|own| of_builds[own.build]));
+        for search in searches {
+            if let Ok(place) = self.campaigns.binary_search_by_key(search, |own| own.id) {
+                bonuses[place] = self.turn().map_or(bonuses[place], |turn| 2 * millis(turn));
             }
         }
         bonuses
+    }
+
+    /// How long a search may keep a core, if there are more users than cores.
+    fn turn(&self) -> Option<Duration> {
+        let (users, cores) = (self.searching[0], self.farm.cores());
+        (users > cores).then(|| ROUND.mul_f64(cores as f64 / users as f64).max(TURN_MIN))
+    }
+
+    /// When a user's next turn was due, or the end of time if it is not overdue. That is a round after the
+    /// last one, or several if that took several turns.
+    fn overdue_since(&self, user: &User) -> i64 {
+        let due = user.last_turn.zip(self.turn()).map(|([granted, closed], turn)| {
+            let turns = (closed - granted - LEASE_OVERHEAD) / millis(turn);
+            closed + millis(ROUND) * turns.max(1)
+        });
+        due.filter(|&due| user.leases == 0 && due <= self.now).unwrap_or(i64::MAX)
     }
 
     /// A job of shrinking gets a part of what its campaign has left, since others may follow.
@@ -420,7 +472,8 @@ impl Scheduler {
     fn lease_time(&self) -> Duration {
         let cores_each = self.farm.cores() as f64 / self.user_count() as f64;
         let stretch = (self.farm.cores() as f64 / LARGE_FARM_CORES).clamp(1.0, 2.0);
-        (LEASE_MAX / 2).mul_f64(cores_each).clamp(LEASE_MIN, LEASE_MAX.mul_f64(stretch))
+        let shortest = self.turn().map_or(LEASE_MAX / 2, |turn| turn.min(LEASE_MAX / 2));
+        (LEASE_MAX / 2).mul_f64(cores_each).clamp(shortest, LEASE_MAX.mul_f64(stretch))
     }
 }
 
@@ -441,6 +494,7 @@ fn add_to_owner(
     user.leases += progress.leases as u64;
     user.is_searching |= progress.ending.is_none();
     user.has_slow_runs |= has_slow_runs(progress);
+    user.last_turn = user.last_turn.max(progress.last_turn);
     if progress.ending.is_none() && progress.seeds_checked == 0 {
         user.untried += progress.seeds_leased;
     }

@@ -11,6 +11,7 @@ use crate::worker::executor::{Equipment, Executor, ExecutorSpec, PieceStream};
 use crate::worker::idle::{IDLE_MAX, Idle, Kept};
 use crate::worker::lease::Lease;
 use crate::worker::lease_table::LeaseTable;
+use crate::worker::memory;
 use crate::worker::spool::Spool;
 use reprise_driver::runner::BuildId;
 use std::collections::BTreeSet;
@@ -55,17 +56,19 @@ impl Core {
             let kept = self.idle.take(&assignment);
             let earlier_search = kept.as_ref().and_then(|kept| kept.search);
             let search = assignment.task.is_search().then_some(campaign).or(earlier_search);
+            let takes_turns = assignment.search.turn.is_some();
             let ready =
                 kept.map_or_else(|| self.prepare(&assignment.build_id), |kept| Ok(kept.executor));
             match ready.and_then(|ready| self.run(ready, assignment, &mut kills)) {
                 Ok(executor) => {
                     let build = usual.insert(executor.build_id.clone()).clone();
-                    self.idle.give_back(Some(Kept {
-                        executor,
-                        build,
-                        search,
-                        since: Instant::now(),
-                    }));
+                    let is_parked = takes_turns && memory::is_plentiful();
+                    let bytes = is_parked.then(|| executor.executor.bytes());
+                    let kept = Kept { executor, build, search, since: Instant::now() };
+                    match bytes {
+                        Some(bytes) => self.idle.park(kept, bytes),
+                        None => self.idle.give_back(Some(kept)),
+                    }
                 }
                 Err(end) => {
                     self.idle.give_back(None);

@@ -2,6 +2,7 @@
 
 use crate::api::{Assignment, CORPUS_PART_ENTRIES_MAX, End, Piece, Task};
 use crate::worker::executor::Executor;
+use reprise_campaign::Mode;
 use reprise_plan::Seed;
 use std::collections::VecDeque;
 use std::path::PathBuf;
@@ -42,6 +43,7 @@ pub struct Lease {
     /// Whether an executor has begun on it.
     pub has_run: bool,
     is_given_up: bool,
+    turn_ends: Option<Instant>,
     /// When its seeds should run out, once they are under way, if another lease is to follow at once.
     pub due: Option<Instant>,
     /// Sealed pieces: they will not change, and are not yet acknowledged.
@@ -62,6 +64,7 @@ impl Lease {
             silence: Duration::ZERO,
             has_run: false,
             is_given_up: false,
+            turn_ends: None,
             due: None,
             sealed: VecDeque::new(),
             open: None,
@@ -77,6 +80,7 @@ impl Lease {
     pub fn run(&mut self, executor: Executor) {
         (self.stage, self.heard) = (Stage::Running(executor), Instant::now());
         self.has_run = true;
+        self.turn_ends = self.assignment.search.turn.map(|turn| self.heard + turn);
         self.estimate(self.assignment.search.head_start + self.short_runs_left);
     }
 
@@ -204,8 +208,9 @@ impl Lease {
             }
             _ => return,
         };
-        self.due =
-            left.and_then(|left| Instant::now().checked_add(left.saturating_add(short_runs)));
+        let due = left.and_then(|left| Instant::now().checked_add(left.saturating_add(short_runs)));
+        let turn_ends = self.turn_ends.filter(|_| self.assignment.goal.mode != Mode::Guided);
+        self.due = due.into_iter().chain(turn_ends).min();
     }
 }
 

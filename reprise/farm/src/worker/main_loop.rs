@@ -95,7 +95,8 @@ pub fn work(config: Config, stop: &AtomicBool) -> Result<(), Error> {
     tracing::info!(name = identity.name, cores, "working");
     let client = client.with_timeout(Duration::ZERO);
     let worked =
-        Uploader::new(client, identity, Arc::clone(&lease_table), builds, corpora, spool).run(stop);
+        Uploader::new(client, identity, Arc::clone(&lease_table), builds, corpora, idle, spool)
+            .run(stop);
     if std::mem::take(&mut *lease_table.leases()).is_empty() {
         let _ = fs::remove_file(work_dir.path.join(KEY_FILE));
     }

@@ -22,6 +22,7 @@ mod idle;
 mod lease;
 mod lease_table;
 mod main_loop;
+mod memory;
 mod spool;
 mod uploader;
 

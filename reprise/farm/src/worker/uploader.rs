@@ -5,7 +5,9 @@ use crate::api::{
     PIECES_MAX, Piece,
 };
 use crate::worker::builds::Builds;
+use crate::worker::core::IdleExecutor;
 use crate::worker::corpora::Corpora;
+use crate::worker::idle::Idle;
 use crate::worker::lease_table::LeaseTable;
 use crate::worker::spool::Spool;
 use std::collections::BTreeSet;
@@ -43,6 +45,7 @@ pub struct Uploader {
     lease_table: Arc<LeaseTable>,
     builds: Arc<Builds>,
     corpora: Arc<Corpora>,
+    idle: Arc<Idle<IdleExecutor>>,
     spool: Arc<Spool>,
     /// When the last exchange began, how long it took, and when the next must be.
     sent: Instant,
@@ -69,6 +72,7 @@ impl Uploader {
         lease_table: Arc<LeaseTable>,
         builds: Arc<Builds>,
         corpora: Arc<Corpora>,
+        idle: Arc<Idle<IdleExecutor>>,
         spool: Arc<Spool>,
     ) -> Uploader {
         let (sent, next, round_trip) = (Instant::now(), Instant::now(), Duration::ZERO);
@@ -79,6 +83,7 @@ impl Uploader {
             lease_table,
             builds,
             corpora,
+            idle,
             spool,
             sent,
             round_trip,
@@ -170,6 +175,7 @@ impl Uploader {
         // Only now, so that a request which ends a lease also asks for the next.
         let want = self.want();
         let builds = if want > 0 { self.builds.cached() } else { Vec::new() };
+        let searches = if want > 0 { self.idle.searches() } else { Vec::new() };
         let corpora = self.corpora.followed();
         let mut sent = Exchange {
             want,
@@ -177,6 +183,7 @@ impl Uploader {
             waiting,
             failures,
             builds,
+            searches,
             corpora,
             pieces,
             ..self.identity.clone()

@@ -186,6 +186,9 @@ pub struct Progress {
     /// If it has a [width](Progress::width), the workers whose leases of its search have just ended, and when.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub places: Vec<(i64, i64)>,
+    /// When its latest lease to close had been granted, and when it closed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_turn: Option<[i64; 2]>,
     /// When each worker last gave back a lease untouched.
     pub declined: BTreeMap<i64, i64>,
     /// When each worker last failed to run the build.
@@ -271,6 +274,7 @@ impl Progress {
             next_spot_check: 0,
             claim: None,
             places: Vec::new(),
+            last_turn: None,
             declined: BTreeMap::new(),
             worker_errors: BTreeMap::new(),
             trouble: None,

@@ -51,6 +51,9 @@ pub struct Lease {
     /// As in its latest piece.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub short_runs_left: Option<Duration>,
+    /// As in its [`Search`](crate::api::Search).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -164,6 +167,7 @@ impl Lease {
             left,
             has_failures,
             short_runs_left,
+            turn: None,
         }
     }
 

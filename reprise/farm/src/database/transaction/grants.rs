@@ -25,6 +25,11 @@ impl Database {
             tx.leases.load(held.filter(|(_, it)| campaigns.contains(&it.campaign)));
             tx.ledger.floors = floors;
             let leases = Vec::from_iter(orders.iter().map(|order| tx.grant(order)));
+            for (order, lease) in
+                orders.iter().zip(&leases).filter(|(order, _)| order.turn.is_some())
+            {
+                lease.iter().for_each(|&id| tx.leases.row(id).turn = order.turn);
+            }
             let specs = tx.query_task_specs(leases.iter().flatten());
             Ok((leases, specs))
         })?;
@@ -69,7 +74,11 @@ impl Transaction<'_> {
 #[should_panic(expected = "one user holds every core")]
 fn known_issue_two_coordinators_can_each_give_a_user_the_last_core_of_three_quarters() {
     use crate::api::{Exchange, digest};
-    use crate::database::{Settings, schedule::Scheduler, state::Worker};
+    use crate::database::{
+        Settings,
+        schedule::{AtHand, Scheduler},
+        state::Worker,
+    };
     use crate::fixtures::{FakeWorker, TestDatabase, fake};
     use std::time::Duration;
     let (database, hour) = (TestDatabase::sqlite(), Duration::from_secs(3600));
@@ -102,7 +111,13 @@ fn known_issue_two_coordinators_can_each_give_a_user_the_last_core_of_three_quar
         let id = digest(worker.exchange().key.0.as_bytes());
         let worker = Worker { id, cores: 1, ..Worker::default() };
         let mut snapshot = db.pool.read(Scheduler::read).unwrap();
-        snapshot.choose(&worker, std::slice::from_ref(build), &mut Vec::new()).unwrap()
+        snapshot
+            .choose(
+                &worker,
+                AtHand { builds: std::slice::from_ref(build), searches: &[] },
+                &mut Vec::new(),
+            )
+            .unwrap()
     });
     for order in Vec::from_iter(orders) {
         db.grant(&[order.campaign], &[&order], [0; 2]).unwrap();

@@ -69,6 +69,7 @@ impl Transaction<'_> {
         let progress = self.campaigns.row(lease.campaign);
         progress.leases -= 1;
         progress.overdue.remove(&id);
+        progress.last_turn = Some([lease.granted, self.now]);
         for seeds in lease.left.iter() {
             progress.unissued.insert(seeds.clone());
             progress.seeds_leased -= seeds.end - seeds.start;

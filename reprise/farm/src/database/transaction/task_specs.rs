@@ -7,7 +7,7 @@ use super::Transaction;
 use crate::api::{Assignment, FarmId, Key, LeaseId, LeaseTerms, Priority, Search, Task};
 use crate::database::Error;
 use crate::database::sql::{Json, Later, values};
-use crate::database::state::{JobKind, Progress, Work, span};
+use crate::database::state::{JobKind, Lease, Progress, Work, span};
 use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::Limits;
 use reprise_driver::triage::FailureType;
@@ -103,13 +103,13 @@ impl Transaction<'_> {
         };
         let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
         let (campaign, terms, work) = (lease.campaign, self.terms_of(lease), lease.work);
-        let (system, search) = (progress.system.clone(), self.search(progress, work));
+        let (system, search) = (progress.system.clone(), self.search(progress, lease));
         Outline { campaign, terms, limits, expected, work, kind, allowance, system, search }
     }
 
     /// A hunt for the first failure starts on all cores at once. Their first seeds are spread out, so
     /// that short runs have their usual share from the start.
-    fn search(&self, progress: &Progress, work: Work) -> Search {
+    fn search(&self, progress: &Progress, &Lease { work, turn, .. }: &Lease) -> Search {
         let goal = &progress.goal;
         let place = match work {
             Work::Seeds { start, .. } => Some(start - goal.seeds.numbers().start),
@@ -133,7 +133,9 @@ impl Transaction<'_> {
             replays_one_in: progress.leases as u32,
             head_start,
             // Otherwise it has room for a second lease behind each core's.
-            keeps_its_core: progress.width().is_some_and(|width| width < 2 * self.cores()),
+            keeps_its_core: turn.is_none()
+                && progress.width().is_some_and(|width| width < 2 * self.cores()),
+            turn,
             sampled: progress.sampled(),
         }
     }

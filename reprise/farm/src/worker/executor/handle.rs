@@ -54,6 +54,11 @@ impl Executor {
         output.read()
     }
 
+    /// The memory that it holds, with its builds' processes.
+    pub fn bytes(&self) -> u64 {
+        crate::worker::memory::held_by(self.child.id())
+    }
+
     /// Has it start no further seed of its lease.
     pub fn drain(&mut self) {
         if !std::mem::replace(&mut self.is_draining, true) {

@@ -120,13 +120,20 @@ pub struct Report {
     /// Whether the build has answered during this lease.
     pub has_begun: bool,
     since: Instant,
+    turn_ends: Option<Instant>,
 }
 
 impl Report {
     fn new(assignment: &Assignment) -> Report {
         let short_runs_left = assignment.task.short_runs();
         let piece = Piece { short_runs_left, ..Piece::new(assignment.lease) };
-        Report { piece, suspect: None, has_begun: false, since: Instant::now() }
+        let turn_ends = assignment.search.turn.map(|turn| Instant::now() + turn);
+        Report { piece, suspect: None, has_begun: false, since: Instant::now(), turn_ends }
+    }
+
+    /// Whether the lease has had its turn, and others are waiting for the core.
+    pub fn is_turn_over(&self) -> bool {
+        self.turn_ends.is_some_and(|end| end <= Instant::now())
     }
 
     /// Counts CPU time that belongs to no seed's check.
@@ -202,7 +209,8 @@ fn a_failure_that_is_larger_than_a_farm_keeps_is_sent_all_the_same() {
     let mut piece = Piece::new(crate::api::LeaseId(1));
     let symptom = "x".repeat(1 << 20);
     crate::fixtures::fake::check(&mut piece.batch, Seed(7), Duration::ZERO, Some(&symptom));
-    let mut report = Report { piece, suspect: None, has_begun: true, since: Instant::now() };
+    let mut report =
+        Report { piece, suspect: None, has_begun: true, since: Instant::now(), turn_ends: None };
     let line = report.take_line().unwrap();
     assert!(serde_json::from_slice::<Piece>(&line).unwrap().has_failure());
 }

@@ -62,7 +62,10 @@ impl CampaignSearch {
         report: &mut Report,
     ) -> Result<(), LeaseError> {
         let Assignment { goal, search: terms, .. } = assignment;
-        for seed in seeds.numbers().map(Seed).take_while(|_| !is_draining()) {
+        for (place, seed) in seeds.numbers().map(Seed).enumerate() {
+            if is_draining() || (place > 0 && report.is_turn_over()) {
+                break;
+            }
             report.suspect = Some(seed);
             let blame = |error: LeaseError| format!("seed {seed}: {error}");
             if std::mem::take(&mut self.is_new) {
@@ -125,7 +128,9 @@ impl CampaignSearch {
         report: &mut Report,
     ) -> Result<(), LeaseError> {
         let CampaignSearch { searcher, corpus, .. } = self;
-        while searcher.has_credit() && !is_draining() {
+        // Only a mixed search can leave the rest of a seed's short runs to another lease.
+        let must_yield = |report: &Report| goal.mode == Mode::Mixed && report.is_turn_over();
+        while searcher.has_credit() && !is_draining() && !must_yield(report) {
             corpus.read_on(searcher);
             let mut results = searcher.step(runner).inspect_err(|error| {
                 report.piece.unfinished = searcher.unfinished_plan().map(Box::new);

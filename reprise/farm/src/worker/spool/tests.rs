@@ -52,7 +52,8 @@ fn the_uploader_syncs_a_failure_before_sending_it() {
     assert_syncs_first(spool, move |client, identity, spool| {
         let builds = Arc::new(Builds::new(client.clone(), None, &path, Arc::clone(&spool)));
         let corpora = Arc::new(crate::worker::corpora::Corpora::new(&client));
-        let _ = Uploader::new(client, identity, table, builds, corpora, spool)
+        let idle = Arc::new(crate::worker::idle::Idle::new(1));
+        let _ = Uploader::new(client, identity, table, builds, corpora, idle, spool)
             .run(&AtomicBool::new(true));
     });
 }
