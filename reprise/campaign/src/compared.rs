@@ -35,7 +35,11 @@ pub fn keep_comparisons(compared: &[Finding], findings: &mut Vec<(Finding, Vec<S
     for compared in compared.iter().filter(|it| it.attribution.is_some()) {
         let has_own_symptom =
             findings.iter().all(|(it, _)| it.failure_type != compared.failure_type);
-        match findings.iter_mut().find(|(it, _)| it.id == compared.id) {
+        // The comparison may have given it the name that it has on the base.
+        let named = findings.iter().position(|(listed, _)| listed.id == compared.id);
+        let place =
+            named.or(findings.iter().position(|(listed, _)| compared.is_called(&listed.id)));
+        match place.map(|place| &mut findings[place]) {
             Some((listed, _)) if listed.failure_type == compared.failure_type => {
                 *listed = Finding { seeds: listed.seeds, ..compared.clone() };
             }

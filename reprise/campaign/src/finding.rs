@@ -82,6 +82,12 @@ impl Finding {
         self.id == *id || self.aliases.contains(id)
     }
 
+    /// Gives it an earlier finding's name, and keeps its own as an alias.
+    pub fn recognise_as(&mut self, name: FindingId) {
+        self.aliases.push(std::mem::replace(&mut self.id, name));
+        self.label = Label::Known;
+    }
+
     /// Stands in for a seed's plan until a farm's worker has supplied that, or for good if none can.
     pub fn missing_plan(seed: Seed) -> Plan {
         let plan = serde_json::json!({

@@ -1,6 +1,7 @@
 //! Takes a campaign's failures to a base, symptom by symptom, and records what comes of that in its findings.
 
 use super::known::known_bugs;
+use super::names::name_on_base;
 use crate::ignored::shrunk_example;
 use crate::jobs::interrupted;
 use crate::show::{headline, note};
@@ -270,7 +271,13 @@ impl<'a> Judge<'a> {
             None => {}
         }
         finding.attribution = Some(attribution);
-        announce(finding);
+        if self.campaign.goal.base.is_some()
+            && let Some(name) = name_on_base((self.state, self.report), self.base.id(), finding)?
+            && self.findings.iter().all(|(other, _)| !other.is_called(&name))
+        {
+            self.findings[place].0.recognise_as(name);
+        }
+        announce(&self.findings[place].0);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ mod base;
 mod checkout;
 mod judge;
 mod known;
+mod names;
 mod outside;
 
 pub use base::{Base, changes_since, directory_of, output, top_of};

@@ -53,6 +53,20 @@ fn an_inherited_bug_is_listed_apart_and_does_not_end_a_search_for_the_first() {
 }
 
 #[test]
+fn an_inherited_bug_has_the_name_that_a_hunt_of_the_base_gave_it_though_its_recheck_passes() {
+    let workdir = Workdir::new();
+    let lots = [0, 1].map(|seed| workdir.lot(seed));
+    let [one, other] = lots.map(|lot| format!("{lot}..{}/1/fresh_reads/stale/It is old.", lot + 1));
+    let base = workdir.plant("base", &[&one, &other]);
+    let first = workdir.json(1, &format!("hunt {base} --seeds 0..1 --no-shrink -j1"));
+    let head = workdir.plant("head", &[&other]);
+    let passed = workdir.json(0, &format!("hunt {head} --base ./base --seeds 1..2 -j1"));
+    assert_eq!(origins(&passed), ["inherited"]);
+    assert_eq!(passed["findings"][0]["id"], first["findings"][0]["id"]);
+    assert_receipts_replay(&workdir, &passed);
+}
+
+#[test]
 fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
     let twin = OLD.replace("0..5000", "9000..10000");
     for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {

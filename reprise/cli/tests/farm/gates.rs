@@ -1,9 +1,10 @@
 //! A gate as one job of the farm's, which CI submits and may leave.
 
 use crate::cluster::Cluster;
-use crate::workdir::{text, wait_until};
+use crate::workdir::{list, text, wait_until};
 use reprise_farm::api::{Client, GateStage};
 use serde_json::Value;
+use std::collections::BTreeSet;
 
 on_both_databases! {
     the_farm_gives_a_verdict_after_its_submitter_has_left,
@@ -58,14 +59,35 @@ fn the_farm_gives_a_verdict_after_its_submitter_has_left(cluster: Cluster) {
 }
 
 #[test]
-fn a_gate_is_its_authors_though_ci_submits_it() {
+fn mains_bug_keeps_its_one_name_in_every_authors_gate() {
     let cluster = Cluster::on_sqlite();
     let (_worker, ci) = (cluster.work("east"), cluster.make_token("ci", "ci"));
-    push(&cluster, "aaaaaaa", &[OLD], "0..20");
-    let head = cluster.workdir.plant("head", &[OLD]);
-    let gate = format!("hunt {head} --base aaaaaaa --seeds 20..40 --author ann");
-    cluster.start_as(&ci, &gate).finish().json(0);
-    assert_eq!(cluster.latest()["owner"], "ann");
+    let mut names = BTreeSet::from([
+        push(&cluster, "aaaaaaa", &[OLD], "0..20")["findings"][0]["id"].to_string(),
+    ]);
+    // Main moves on, and no hunt of it has met the bug again.
+    let quiet = (0..).find(|&seed| cluster.workdir.lot(seed) >= 5_000).unwrap();
+    let later = cluster.workdir.plant("bbbbbbb", &[OLD]);
+    let other = cluster.make_token("other", "user");
+    let hunt =
+        format!("hunt {later} --branch main --commit bbbbbbb --seeds {quiet}..{}", quiet + 1);
+    cluster.start_as(&other, &format!("{hunt} --state other")).finish().json(0);
+    for (author, base) in
+        [("ann", "aaaaaaa"), ("bob", "aaaaaaa"), ("cy", "bbbbbbb"), ("ann", "bbbbbbb")]
+    {
+        let head = cluster.workdir.plant(&format!("{author}-{base}"), &[OLD]);
+        let gate = format!("hunt {head} --base {base} --seeds 20..40 --author {author}");
+        let passed =
+            cluster.start_as(&ci, &format!("{gate} --state of-{author}-{base}")).finish().json(0);
+        names.extend(list(&passed["findings"]).iter().map(|finding| finding["id"].to_string()));
+        assert_eq!(cluster.latest()["owner"], author);
+    }
+    assert_eq!(names.len(), 1, "{names:?}");
+    let tracked = cluster.json(0, "findings");
+    assert!(
+        list(&tracked["findings"]).iter().all(|own| names.contains(&own["id"].to_string())),
+        "{tracked:#}"
+    );
 }
 
 #[test]

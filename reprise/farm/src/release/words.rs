@@ -251,6 +251,9 @@ impl Assessment {
                 Some(Discoveries { runs, new: 0 }) => {
                     format!("None in the last {}.", counted(runs, "short run"))
                 }
+                Some(Discoveries { runs, new: 1 }) => {
+                    format!("Still being found: in one of the last {}.", counted(runs, "short run"))
+                }
                 Some(Discoveries { runs, new }) => format!(
                     "Still being found: in {} of the last {}, or one in {}.",
                     grouped(new),
