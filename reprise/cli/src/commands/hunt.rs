@@ -222,18 +222,21 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
             request = Some(GateRequest { removed: args.gate.removed().to_vec(), changed });
         }
         _ => {
-            let declarations = add_known_bugs(cx, args, (&mut goal, &build), to_ignore)?;
+            preparing = add_known_bugs(cx, args, (&mut goal, &build), to_ignore)?;
             if let Some((_, base)) = base {
                 let effort = (&args.gate, args.jobs);
-                preparing =
-                    declarations + gate::prepare(&state, &mut goal, [base, &build], effort, None)?;
+                preparing += gate::prepare(&state, &mut goal, [base, &build], effort, None)?;
             }
         }
     }
 
     let is_farms_gate = request.is_some();
     let id = match &farm {
-        None => hunt_here(cx, args, &state.create_campaign(build.id(), &catalog, &goal)?, &build)?,
+        None => {
+            let campaign = state.create_campaign(build.id(), &catalog, &goal)?;
+            gate::charge(&state, campaign.id, preparing)?;
+            hunt_here(cx, args, &campaign, &build)?
+        }
         Some(farm) => {
             let (follower, status) =
                 submit(cx, farm, args, (&goal, &build, &catalog), (source, request))?;
@@ -241,6 +244,9 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
                 return Ok(show::farm::detached(cx, &farm.url, &status));
             }
             let id = follower.follow(&state, status)?;
+            if !is_farms_gate {
+                gate::charge(&state, id, preparing)?;
+            }
             if let Some((name, to)) =
                 goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
             {
@@ -249,9 +255,6 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
             id
         }
     };
-    if !preparing.is_zero() {
-        gate::charge(&state, id, preparing)?;
-    }
 
     let report = Report::read(&state, compare(id)?)?;
     let measure = || {
@@ -448,18 +451,19 @@ fn submit<'a>(
 }
 
 /// Has a goal ignore the declared bugs, and the findings that `--ignore` names. Returns the CPU time that it
-/// took to check the declarations.
+/// took to learn those.
 fn add_known_bugs(
     cx: &Context,
     args: &Args,
     (goal, build): (&mut Goal, &Build),
     to_ignore: Vec<StoredFinding>,
 ) -> Result<Duration> {
-    let declarations_cpu = add_declared_bugs(goal, build, args.jobs)?;
+    let before = reprise_campaign::total_cpu();
+    add_declared_bugs(goal, build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, build, args.jobs)?);
     let named = to_ignore.into_iter().map(|stored| stored.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
-    Ok(declarations_cpu)
+    Ok(reprise_campaign::total_cpu() - before)
 }
 
 /// Makes the build, and a goal that knows of no bug yet.
