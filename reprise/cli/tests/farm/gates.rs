@@ -142,6 +142,18 @@ fn workers_find_the_changed_lines_that_no_run_reaches() {
 }
 
 #[test]
+fn a_worker_notices_that_a_change_edits_a_check() {
+    let cluster = Cluster::on_sqlite();
+    let _worker = cluster.work("east");
+    let head = cluster.workdir.plant("head", &[]);
+    cluster.workdir.plant("base", &[]);
+    cluster.workdir.edit_source("head", "ticket < floor", "ticket+9<floor");
+    let gate = format!("hunt {head} --base ./base --seeds 0..2");
+    assert!(text(&cluster.json(2, &gate)["shortfall"]).contains("`fresh_reads`"));
+    cluster.json(0, &format!("{gate} --removed fresh_reads --removed unique_tickets"));
+}
+
+#[test]
 fn a_gate_whose_base_is_of_another_system_says_so() {
     let cluster = Cluster::on_sqlite();
     let _worker = cluster.work("east");

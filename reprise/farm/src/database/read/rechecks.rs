@@ -11,7 +11,9 @@ use crate::database::sql::{Json, Later, Sql, values};
 use crate::database::state::{Progress, millis};
 use crate::database::tracking::{Ancestry, fixes_on, verified_fix};
 use crate::database::{Error, Settings};
-use reprise_campaign::recheck::{AcceptedFix, Backlog, Occurrence, OnFarm, Passes, Records};
+use reprise_campaign::recheck::{
+    AcceptedFix, Backlog, FailureSource, Occurrence, OnFarm, Passes, Records,
+};
 use reprise_campaign::{Profile, Recheck, RecheckTask};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::FindingId;
@@ -389,6 +391,11 @@ pub(super) fn sampled_task(
     let best = all.iter().copied().min_by_key(rank).into_iter().chain(searched);
     let Some(mut task) = RecheckTask::of(&records.in_full(best)?) else { return Ok(None) };
     task.seen_on = all.iter().map(|brief| (brief.build_id.clone(), brief.summary.seeds)).collect();
+    let source = |brief: &Brief| match brief.summary.inherited {
+        true => FailureSource::Inherited,
+        false => FailureSource::Build(brief.build_id.clone()),
+    };
+    task.sources = all.iter().map(|brief| (brief.name.clone(), source(brief))).collect();
     task.backlog = Backlog::of(due.iter().map(|brief| (&*brief.name, brief.summary.seeds)));
     for (briefs, is_spot_check) in [(due, false), (others, true)] {
         let (history, first) = (enough_for_a_sample(records, briefs)?, task.sample.len());
