@@ -18,4 +18,4 @@ This applies only while searching users outnumber cores.
 
 Longer leases would have raised the useful share alone, and the wait with it. Stopping a process in mid-run would bound the wait even with slow runs, but a run's time limit would then have to leave out the stops.
 
-`reprise/farm/bench crowd` measures both figures.
+`reprise/farm/bench.py crowd` measures both figures.

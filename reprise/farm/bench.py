@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Measures a farm of real processes on this machine. Each command prints lines of JSON.
 
-    bench gates MAIN CHANGE...   judges each change against a followed main, each from an empty state directory
-    bench crowd BUILD            has many users hunt at once, each with a build of their own
-    bench follow BUILD           follows a branch, and watches for idle cores
+    bench.py gates MAIN CHANGE...   judges each change against a followed main, each from an empty state directory
+    bench.py crowd BUILD            has many users hunt at once, each with a build of their own
+    bench.py follow BUILD           follows a branch, and watches for idle cores
 
 The arguments are builds' files, as `reprise build` prints them. See docs/results.md.
 """
@@ -18,15 +18,16 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 Json = dict[str, Any]
 MAIN = "1" * 40
 
 
 def seconds(duration: Json) -> float:
-    return duration["secs"] + duration["nanos"] / 1e9
+    return float(duration["secs"] + duration["nanos"] / 1e9)
 
 
 def show(**fields: Any) -> None:
@@ -44,16 +45,18 @@ class Farm:
         self.workers: int = options.workers
         self.url = ""
         self.parts: list[subprocess.Popen[str]] = []
+        self.worker_processes: list[int] = []
         self.tokens: dict[str, str] = {}
 
-    def __enter__(self) -> "Farm":
+    def __enter__(self) -> Self:
         worker, database = self.token("workers", "worker"), str(self.folder / "record.sqlite")
         serve = self.start(["farm", "serve", "--listen", "127.0.0.1:0", "--database", database], "")
         assert serve.stdout is not None
         self.url = json.loads(serve.stdout.readline())["url"]
         for number in range(self.workers):
             work = ["farm", "work", "--farm", self.url, "--jobs", str(self.cores // self.workers)]
-            self.start([*work, "--machine", f"m{number}", "--state", f"m{number}"], worker)
+            part = self.start([*work, "--machine", f"m{number}", "--state", f"m{number}"], worker)
+            self.worker_processes.append(part.pid)
         while len(self.get("overview")["workers"]) < self.workers:
             time.sleep(0.2)
         return self
@@ -68,7 +71,9 @@ class Farm:
         with open(self.folder / "log", "a") as log:
             environment = {**os.environ, "REPRISE_TOKEN": token}
             command = [self.reprise, *words, "--json"]
-            part = subprocess.Popen(command, cwd=self.folder, env=environment, text=True, stdout=subprocess.PIPE, stderr=log)
+            part = subprocess.Popen(
+                command, cwd=self.folder, env=environment, text=True, stdout=subprocess.PIPE, stderr=log
+            )
         self.parts.append(part)
         return part
 
@@ -84,7 +89,9 @@ class Farm:
         return {**json.loads(part.communicate()[0].splitlines()[-1]), "exit": part.returncode}
 
     def get(self, path: str) -> Any:
-        request = urllib.request.Request(f"{self.url}/v1/{path}", headers={"authorization": f"Bearer {self.token('reader')}"})
+        request = urllib.request.Request(
+            f"{self.url}/v1/{path}", headers={"authorization": f"Bearer {self.token('reader')}"}
+        )
         with urllib.request.urlopen(request) as answer:
             return json.load(answer)
 
@@ -105,18 +112,24 @@ def gates(farm: Farm, options: argparse.Namespace) -> None:
     time.sleep(options.seconds)
     names = {finding["id"] for finding in farm.run("main", "findings")["findings"]}
     show(findings_of_main=len(names))
+    farm.token("ci")
     for number, change in enumerate(changes):
-        farm.token("ci")
-        own_cpu = lambda: sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
         began, before = time.time(), own_cpu()
         source = ["--branch", f"change-{number}", "--commit", f"{number + 2:040}", "--parent", MAIN]
         gate = ["hunt", "--build", change, "--base", main, "--budget", options.budget, "--jobs", 2]
         answer = farm.run("ci", *gate, *source, state=f"runner-{number}")
         findings = answer.get("findings", [])
         inherited = {finding["id"] for finding in findings if finding["origin"] == "inherited"}
-        show(change=change.name[:24], exit=answer["exit"], seconds=time.time() - began, runner_cpu=own_cpu() - before,
-             cost_over_budget=answer.get("cpu_seconds", 0) / options.budget, new_names=len(inherited - names),
-             origins=sorted(str(finding["origin"]) for finding in findings), error=answer.get("error"))
+        show(
+            change=change.name[:24],
+            exit=answer["exit"],
+            seconds=time.time() - began,
+            runner_cpu=own_cpu() - before,
+            cost_over_budget=answer.get("cpu_seconds", 0) / options.budget,
+            new_names=len(inherited - names),
+            origins=sorted(str(finding["origin"]) for finding in findings),
+            error=answer.get("error"),
+        )
         names |= inherited
 
 
@@ -128,7 +141,10 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
     def submit(user: str) -> None:
         with tokens:
             build = farm.copy(options.builds[0], user)
-            assert farm.run(user, "hunt", "--detach", "--build", build, "--budget", options.budget, "--no-shrink")["exit"] == 0
+            assert (
+                farm.run(user, "hunt", "--detach", "--build", build, "--budget", options.budget, "--no-shrink")["exit"]
+                == 0
+            )
             build.unlink()
             shutil.rmtree(farm.folder / user)
 
@@ -141,28 +157,44 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
     while time.time() - began < options.seconds:
         time.sleep(0.5)
         for status in farm.get("campaigns"):
-            since, known = last.get(status["id"], (0, None))
+            since, known = last.get(status["id"], (0.0, {}))
             if known and not known["ending"]:
                 starved = max(starved, time.time() - since)
                 last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
     offered = farm.cores * (time.time() - began)
-    gained = lambda of: sum(of(status) - of(first[name]) for name, (_, status) in last.items())
-    show(users=len(users), useful=gained(lambda status: seconds(status["cpu"])) / offered, starved_seconds=starved,
-         short_runs_a_core_second=gained(lambda status: status["guided_runs"]) / offered,
-         seeds_a_core_second=gained(lambda status: status["seeds_checked"]) / offered,
-         failures_a_core_second=gained(lambda status: status["seeds_failed"]) / offered)
+
+    def gained(of: Callable[[Json], float]) -> float:
+        return sum(of(status) - of(first[name]) for name, (_, status) in last.items())
+
+    show(
+        users=len(users),
+        useful=gained(lambda status: seconds(status["cpu"])) / offered,
+        starved_seconds=starved,
+        short_runs_a_core_second=gained(lambda status: status["guided_runs"]) / offered,
+        seeds_a_core_second=gained(lambda status: status["seeds_checked"]) / offered,
+        failures_a_core_second=gained(lambda status: status["seeds_failed"]) / offered,
+    )
 
 
 def follow(farm: Farm, options: argparse.Namespace) -> None:
     """A core is idle while the kernel charges it to no process of the workers'."""
     farm.follow(options.builds[0], *options.more)
-    workers = [part.pid for part in farm.parts if "work" in part.args]  # type: ignore[operator]
+    workers = farm.worker_processes
     time.sleep(10)
     began, before, recorded = time.time(), cpu_of(workers), recorded_cpu(farm)
     time.sleep(options.seconds)
     offered, hunts = farm.cores * (time.time() - began), farm.get("campaigns")
-    show(idle=1 - (cpu_of(workers) - before) / offered, useful=(recorded_cpu(farm) - recorded) / offered,
-         failures_recorded=sum(status["seeds_failed"] for status in hunts), endings=[status["ending"] for status in hunts])
+    show(
+        idle=1 - (cpu_of(workers) - before) / offered,
+        useful=(recorded_cpu(farm) - recorded) / offered,
+        failures_recorded=sum(status["seeds_failed"] for status in hunts),
+        endings=[status["ending"] for status in hunts],
+    )
+
+
+def own_cpu() -> float:
+    """That of the commands which have ended."""
+    return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
 
 
 def recorded_cpu(farm: Farm) -> float:
@@ -175,7 +207,11 @@ def cpu_of(processes: list[int]) -> float:
     for process in processes:
         try:
             fields = Path(f"/proc/{process}/stat").read_text().rsplit(") ", 1)[1].split()
-            children = [int(child) for task in Path(f"/proc/{process}/task").iterdir() for child in (task / "children").read_text().split()]
+            children = [
+                int(child)
+                for task in Path(f"/proc/{process}/task").iterdir()
+                for child in (task / "children").read_text().split()
+            ]
         except OSError:
             continue
         total += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK") + cpu_of(children)
@@ -191,7 +227,9 @@ def main() -> None:
     parser.add_argument("--cores", type=int, default=25)
     parser.add_argument("--workers", type=int, default=1, help="how many share those cores")
     parser.add_argument("--budget", type=float, default=600, help="of each hunt, in core-seconds")
-    parser.add_argument("--seconds", type=float, default=60, help="how long to measure, or main's start before the gates")
+    parser.add_argument(
+        "--seconds", type=float, default=60, help="how long to measure, or main's start before the gates"
+    )
     parser.add_argument("--users", type=int, default=10, help="for each core")
     parser.add_argument("--more", nargs=argparse.REMAINDER, default=[], help="options of the standing hunt")
     options = parser.parse_args()
