@@ -1,4 +1,4 @@
-//! Whether every answer on a [ledger's](super::ledger) tape is right.
+//! Whether every answer on a ledger's tape is right.
 //!
 //! A balance must show each transfer that was confirmed before it was asked for, and none that was refused
 //! or was sent after it was read. Of the transfers in between it may show any. Every choice of those is
