@@ -1,5 +1,7 @@
 //! The calls that a node can make: clocks, timers, the network, the disk and background work.
 
+use crate::site::{Assertion, Reached};
+use crate::tester;
 use crate::{
     ConnId, Disk, DiskError, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime,
 };
@@ -8,6 +10,7 @@ use alloc::sync::Arc;
 use alloc::vec::Vec;
 use core::any::Any;
 use core::fmt;
+use core::panic::Location;
 
 /// The longest message that [`Host::send`] delivers.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
@@ -184,33 +187,41 @@ pub enum Level {
 
 /// Logging and the hooks for testing. Apart from `log`, use them through
 /// [`sometimes!`](crate::sometimes), [`buggify!`](crate::buggify), [`always!`](crate::always) and
-/// [`emit!`](crate::emit). The default methods are the production behaviour.
+/// [`emit!`](crate::emit). By default they do nothing, unless the process is an executable
+/// in the simulator, and was compiled with its hooks.
 pub trait Instruments {
     /// Records a line for operators, and for the trace.
     #[track_caller]
     fn log(&mut self, level: Level, message: fmt::Arguments<'_>);
 
     /// Counts a hit of a probe.
-    fn probe(&mut self, _site: &'static Site) {}
+    fn probe(&mut self, site: &'static Site) {
+        tester::reach(Reached::Site(site));
+    }
 
     /// Whether a buggify site fires this time.
-    fn buggify(&mut self, _site: &'static Site) -> bool {
-        false
+    fn buggify(&mut self, site: &'static Site) -> bool {
+        tester::reach(Reached::Site(site)) == Some(true)
     }
 
     /// Passes an event to the simulation's checks.
     fn emit(&mut self, _event: &dyn Any) {}
 
     /// Reports how far the node is from breaking a rule; see [`margin!`](crate::margin).
-    fn margin(&mut self, _name: &'static str, _value: u64) {}
+    fn margin(&mut self, name: &'static str, value: u64) {
+        tester::reach(Reached::Margin(name, value));
+    }
 
     /// Notes that an `always!` was reached, and true.
     #[doc(hidden)]
-    fn held(&mut self, _assertion: &'static crate::private::Assertion) {}
+    fn held(&mut self, assertion: &'static Assertion) {
+        tester::reach(Reached::Held(assertion));
+    }
 
     /// Reports a broken invariant.
     #[track_caller]
     fn violated(&mut self, invariant: &'static str) {
-        panic!("invariant broken: {invariant}");
+        let is_reported = tester::reach(Reached::Violated(invariant, Location::caller())).is_some();
+        assert!(is_reported, "invariant broken: {invariant}");
     }
 }

@@ -20,6 +20,8 @@ mod node;
 pub mod os;
 mod scheduling;
 mod site;
+#[doc(hidden)]
+pub mod tester;
 mod time;
 mod unportable;
 pub mod wire;
@@ -35,12 +37,14 @@ pub use machine::{
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use scheduling::{AccessStall, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site};
-pub use site::{BUGGIFY_MARK, Site, SiteKind, sites};
+pub use site::{BUGGIFY_MARK, HAS_HOOKS, Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 
 /// What the macros expand to. Not part of the interface.
 #[doc(hidden)]
 pub mod private {
-    pub use crate::site::{ASSERTIONS, Assertion, HOSTLESS_HOOK, HOSTLESS_SITES, SITES};
+    pub use crate::site::{
+        ASSERTIONS, Assertion, HOSTLESS_HOOK, HOSTLESS_SITES, MARGINS, NoHost, Reached, SITES,
+    };
     pub use linkme;
 }

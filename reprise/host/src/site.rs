@@ -3,6 +3,13 @@
 //! The linker collects all sites into one table, so that a campaign can list those that it never
 //! reached.
 
+use crate::tester;
+use core::panic::Location;
+
+/// Whether the hooks are compiled in. To check in hunts what is too costly for production, write
+/// `if HAS_HOOKS { always!(...); }`.
+pub const HAS_HOOKS: bool = cfg!(feature = "simulation");
+
 /// A `sometimes!` or `buggify!` in the source.
 #[derive(Debug)]
 pub struct Site {
@@ -35,6 +42,8 @@ pub static SITES: [Site];
 pub struct Assertion {
     pub name: &'static str,
     pub condition: &'static str,
+    pub file: &'static str,
+    pub line: u32,
 }
 
 /// Each `always!`, so that `verify` can tell when an edit has removed or changed one.
@@ -42,15 +51,72 @@ pub struct Assertion {
 #[linkme::distributed_slice]
 pub static ASSERTIONS: [Assertion];
 
+/// The name of each `margin!`.
+#[doc(hidden)]
+#[linkme::distributed_slice]
+pub static MARGINS: [&'static str];
+
 /// One entry for each site that is reached without a host, so that other systems pay nothing.
 #[doc(hidden)]
 #[linkme::distributed_slice]
 pub static HOSTLESS_SITES: [u8];
 
-/// What the simulator does when such a site is reached. It answers whether the site fires.
+/// What a build of handlers does when such a site is reached. It answers whether the site fires, or
+/// `None` if no node's code is running.
 #[doc(hidden)]
 #[linkme::distributed_slice]
-pub static HOSTLESS_HOOK: [fn(&'static Site) -> bool];
+pub static HOSTLESS_HOOK: [fn(Reached) -> Option<bool>];
+
+/// A use of a macro that a thread has come to.
+#[doc(hidden)]
+#[derive(Clone, Copy, Debug)]
+pub enum Reached {
+    Site(&'static Site),
+    Held(&'static Assertion),
+    Violated(&'static str, &'static Location<'static>),
+    Margin(&'static str, u64),
+}
+
+/// What the macros call in place of a host's [`Instruments`](crate::Instruments), if they have none.
+#[doc(hidden)]
+pub struct NoHost;
+
+impl NoHost {
+    #[inline]
+    fn reach(hook: Reached) -> Option<bool> {
+        match HAS_HOOKS.then(|| HOSTLESS_HOOK.first())? {
+            Some(reach_handlers_world) => reach_handlers_world(hook),
+            None => tester::reach(hook),
+        }
+    }
+
+    #[inline]
+    pub fn probe(self, site: &'static Site) {
+        NoHost::reach(Reached::Site(site));
+    }
+
+    #[inline]
+    pub fn buggify(self, site: &'static Site) -> bool {
+        NoHost::reach(Reached::Site(site)) == Some(true)
+    }
+
+    #[inline]
+    pub fn margin(self, name: &'static str, value: u64) {
+        NoHost::reach(Reached::Margin(name, value));
+    }
+
+    #[inline]
+    pub fn held(self, assertion: &'static Assertion) {
+        NoHost::reach(Reached::Held(assertion));
+    }
+
+    #[cold]
+    #[track_caller]
+    pub fn violated(self, invariant: &'static str) {
+        let is_reported = NoHost::reach(Reached::Violated(invariant, Location::caller())).is_some();
+        assert!(is_reported, "invariant broken: {invariant}");
+    }
+}
 
 /// Every site in the program, in an order chosen by the linker. Empty in production.
 pub fn sites() -> &'static [Site] {
@@ -64,16 +130,14 @@ pub fn sites() -> &'static [Site] {
 /// The condition is not evaluated in production, so it must have no side effects.
 ///
 /// Code with no host at hand writes `sometimes!("name")` or `sometimes!(if condition, "name")`.
-/// Such a hit is counted at the handler's next host call, or at its end.
+/// In a handler, such a hit is counted at the handler's next host call, or at its end.
 #[macro_export]
 macro_rules! sometimes {
     ($name:literal) => {
         $crate::sometimes!(if true, $name)
     };
     (if $condition:expr, $name:literal) => {
-        if $crate::simulating!() && $condition {
-            $crate::reach_without_host!(Probe, $name);
-        }
+        $crate::sometimes!($crate::no_host!(), $condition, $name)
     };
     ($host:expr, $name:literal) => {
         $crate::sometimes!($host, true, $name)
@@ -90,41 +154,35 @@ macro_rules! sometimes {
 /// `buggify!("name")`.
 #[macro_export]
 macro_rules! buggify {
-    ($name:literal) => {{
-        $crate::mark_buggify!();
-        $crate::simulating!() && $crate::reach_without_host!(Buggify, $name)
-    }};
+    ($name:literal) => {
+        $crate::buggify!($crate::no_host!(), $name)
+    };
     ($host:expr, $name:literal) => {{
         $crate::mark_buggify!();
         $crate::simulating!() && $host.buggify($crate::site!(Buggify, $name))
     }};
 }
 
-/// A program that uses `buggify!` holds this text between zero bytes, even in production. No site
-/// fires in a hunt of executables, which therefore looks for it.
+/// A program that uses `buggify!` holds this text between zero bytes if its hooks are compiled out. A
+/// hunt of executables looks for it, since no site of such a program can fire.
 #[doc(hidden)]
 pub const BUGGIFY_MARK: &str = "reprise: uses buggify";
 
-#[doc(hidden)]
-#[macro_export]
-macro_rules! mark_buggify {
-    () => {
-        #[used]
-        static MARK: &str = "\0reprise: uses buggify\0";
-    };
-}
-
 /// Asserts an invariant: `always!(host, condition, "name")`. In simulation a breach is a violation
-/// of the property `name`; in production it stops the process.
+/// of the property `name`; in production it panics. Code with no host at hand writes
+/// `always!(condition, "name")`.
 #[macro_export]
 macro_rules! always {
-    ($host:expr, $condition:expr, $name:literal) => {
+    ($host:expr, $condition:expr, $name:literal) => {{
         let holds: bool = $condition;
         if holds {
             $crate::note_held!($host, $condition, $name);
         } else {
             $host.violated($name);
         }
+    }};
+    ($condition:expr, $name:literal) => {
+        $crate::always!($crate::no_host!(), $condition, $name)
     };
 }
 
@@ -142,13 +200,17 @@ macro_rules! emit {
 
 /// Reports how far the system is from breaking a rule, as a `u64` that is zero at the limit:
 /// `margin!(host, "free_slots", capacity - used)`. Guided search keeps the plans with the smallest
-/// value of each name, and tries to make it smaller. Not evaluated in production.
+/// value of each name, and tries to make it smaller. Not evaluated in production. Code with no host
+/// at hand writes `margin!("free_slots", capacity - used)`.
 #[macro_export]
 macro_rules! margin {
+    ($name:literal, $value:expr) => {
+        $crate::margin!($crate::no_host!(), $name, $value)
+    };
     ($host:expr, $name:literal, $value:expr) => {
         if $crate::simulating!() {
             let value: u64 = $value;
-            $host.margin($name, value);
+            $host.margin($crate::margin_name!($name), value);
         }
     };
 }
@@ -161,8 +223,12 @@ mod simulation {
         ($host:expr, $condition:expr, $name:literal) => {{
             #[$crate::private::linkme::distributed_slice($crate::private::ASSERTIONS)]
             #[linkme(crate = $crate::private::linkme)]
-            static ASSERTION: $crate::private::Assertion =
-                $crate::private::Assertion { name: $name, condition: stringify!($condition) };
+            static ASSERTION: $crate::private::Assertion = $crate::private::Assertion {
+                name: $name,
+                condition: stringify!($condition),
+                file: file!(),
+                line: line!(),
+            };
             $host.held(&ASSERTION);
         }};
     }
@@ -193,12 +259,29 @@ mod simulation {
 
     #[doc(hidden)]
     #[macro_export]
-    macro_rules! reach_without_host {
-        ($kind:ident, $name:literal) => {{
+    macro_rules! margin_name {
+        ($name:literal) => {{
+            #[$crate::private::linkme::distributed_slice($crate::private::MARGINS)]
+            #[linkme(crate = $crate::private::linkme)]
+            static NAME: &str = $name;
+            $name
+        }};
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! mark_buggify {
+        () => {};
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! no_host {
+        () => {{
             #[$crate::private::linkme::distributed_slice($crate::private::HOSTLESS_SITES)]
             #[linkme(crate = $crate::private::linkme)]
             static ENTRY: u8 = 0;
-            $crate::private::HOSTLESS_HOOK.iter().any(|reach| reach($crate::site!($kind, $name)))
+            $crate::private::NoHost
         }};
     }
 }
@@ -214,9 +297,26 @@ mod production {
 
     #[doc(hidden)]
     #[macro_export]
-    macro_rules! reach_without_host {
-        ($kind:ident, $name:literal) => {
-            false
+    macro_rules! margin_name {
+        ($name:literal) => {
+            $name
+        };
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! mark_buggify {
+        () => {
+            #[used]
+            static MARK: &str = "\0reprise: uses buggify\0";
+        };
+    }
+
+    #[doc(hidden)]
+    #[macro_export]
+    macro_rules! no_host {
+        () => {
+            $crate::private::NoHost
         };
     }
 

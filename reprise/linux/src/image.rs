@@ -18,6 +18,8 @@ pub struct Image {
     /// Whether the patches that only count had an effect on a run with [`Patches::Noting`].
     pub(crate) counts_matter: Arc<AtomicBool>,
     pub(crate) roots: Arc<dyn Roots>,
+    /// What acts on the programs' hooks. At first, nothing does.
+    pub answer_hook: crate::AnswerHook,
     pub(crate) code: Arc<Rewritten>,
     /// What runs have rewritten, if that is kept.
     pub(crate) unexpected: Option<Arc<Mutex<Rewritten>>>,
@@ -47,7 +49,13 @@ impl Image {
                 .map_err(|error| LoadError::InFile { path: path.into(), source: error.into() })?;
             code.insert(bytes.as_ptr().addr(), Arc::new(executable));
         }
-        Ok(Image { roots, code: Arc::new(code), unexpected: None, counts_matter: Arc::default() })
+        Ok(Image {
+            roots,
+            answer_hook: |_, _| false,
+            code: Arc::new(code),
+            unexpected: None,
+            counts_matter: Arc::default(),
+        })
     }
 
     /// The executables and libraries that it was made with.

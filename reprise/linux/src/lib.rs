@@ -28,6 +28,7 @@ mod sys;
 pub use image::Image;
 pub use io::SDK_OUTPUTS;
 pub use io::replies::Reply;
+pub use kernel::hooks::{AnswerHook, HookCall};
 pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
 pub use kernel::{User, interpreter_of, signal_number};
 pub use loader::{Dependencies, LoadError, dependencies, rewrite};

@@ -80,6 +80,7 @@ pub struct Trial {
     pub probes: BTreeMap<String, (String, u32)>,
     /// The other assertions that they declared, such as an `Unreachable`.
     pub assertions: BTreeSet<String>,
+    pub hooks: crate::hooks::Declared,
     /// What they gave that nothing reads.
     pub unused: BTreeSet<UnusedInput>,
     /// Each machine on which an SDK started, with that SDK's language.

@@ -4,7 +4,7 @@ use crate::bundle::Bundle;
 use crate::checks::exits::{CLIENT_EXIT, NODE_EXIT};
 use crate::checks::liveness::LIVENESS;
 use crate::composer::TEST_COMMAND;
-use crate::description::{Description, Machine};
+use crate::description::{Description, Machine, Trial};
 use crate::finally::FINAL_CHECK;
 use crate::pack::PackError;
 use crate::runbook;
@@ -32,8 +32,8 @@ pub struct Loaded {
     pub commands: runbook::Commands,
     pub roles: Vec<&'static str>,
     pub step_targets: Vec<(String, String)>,
-    /// In order of name.
-    pub probes: Vec<Site>,
+    /// In order of kind and name.
+    pub sites: Vec<Site>,
     pub required_probes: Vec<String>,
     pub assertions: Vec<String>,
 }
@@ -44,7 +44,9 @@ pub fn image(bundle: &Bundle, roots: Arc<dyn Roots>) -> Result<Image, PackError>
         .code
         .iter()
         .map(|it| (&*it.name, bundle.blob(it.blob), bundle.blob(it.rewriting)));
-    Image::with_roots(roots, code).map_err(PackError::invalid)
+    let mut image = Image::with_roots(roots, code).map_err(PackError::invalid)?;
+    image.answer_hook = crate::hooks::answer;
+    Ok(image)
 }
 
 pub fn load(bundle: Bundle, image: Image) {
@@ -61,13 +63,6 @@ pub fn load(bundle: Bundle, image: Image) {
     let client_port = |node| match &description.ready_made {
         Some(clients) if clients.nodes().is_none_or(|count| node < count) => clients.port(),
         _ => CLOSED_PORT,
-    };
-    // These names live as long as the process, as those of the macros' sites do.
-    let probe = |(name, (file, line)): (&String, &(String, u32))| Site {
-        kind: SiteKind::Probe,
-        name: name.clone().leak(),
-        file: file.clone().leak(),
-        line: *line,
     };
     let required =
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
@@ -94,13 +89,13 @@ pub fn load(bundle: Bundle, image: Image) {
             description.runbook.iter().filter_map(|it| Some((it.name.clone(), it.target.clone()?))),
         ),
         client_ports: (0..description.nodes).map(client_port).collect(),
-        probes: description.trial.probes.iter().map(probe).collect(),
+        sites: sites(&description.trial),
         node_settings: description.node_settings.iter().map(|it| &*it.clone().leak()).collect(),
         required_probes: required.cloned().collect(),
         assertions: description
             .trial
             .assertions
-            .iter()
+            .union(&description.trial.hooks.conditions)
             .cloned()
             .chain(description.promises.terms())
             .collect(),
@@ -109,10 +104,23 @@ pub fn load(bundle: Bundle, image: Image) {
     assert!(LOADED.set(loaded).is_ok(), "a process loads one bundle");
 }
 
+fn sites(Trial { probes, hooks, .. }: &Trial) -> Vec<Site> {
+    // These names live as long as the process, as those of the macros' sites do.
+    let site = |kind, (name, (file, line)): (&String, &(String, u32))| Site {
+        kind,
+        name: name.clone().leak(),
+        file: file.clone().leak(),
+        line: *line,
+    };
+    let probes = std::collections::BTreeMap::from_iter(probes.iter().chain(&hooks.probes));
+    let probes = probes.into_iter().map(|probe| site(SiteKind::Probe, probe));
+    probes.chain(hooks.buggify_sites.iter().map(|hook| site(SiteKind::Buggify, hook))).collect()
+}
+
 impl Loaded {
-    pub fn probe(&self, name: &str) -> Option<&Site> {
-        let place = self.probes.binary_search_by(|site| site.name.cmp(name)).ok()?;
-        Some(&self.probes[place])
+    pub fn site(&self, kind: SiteKind, name: &str) -> Option<&Site> {
+        let place = self.sites.binary_search_by_key(&(kind, name), |site| (site.kind, site.name));
+        Some(&self.sites[place.ok()?])
     }
 }
 

@@ -22,7 +22,8 @@ pub fn catalog<S: System>() -> Catalog {
     let mut assertions = BTreeSet::from_iter(with_terms);
     assertions.extend(machines.assertions.iter().cloned());
     // An SDK declares an executable's `Always` as a probe too.
-    assertions.extend(machines.probes.iter().map(|it| it.name.into()));
+    let probes = machines.sites.iter().filter(|site| site.kind == SiteKind::Probe);
+    assertions.extend(probes.map(|site| site.name.into()));
     let catalog = Catalog {
         system: spec.name.into(),
         nodes: spec.nodes,
@@ -41,9 +42,9 @@ pub fn catalog<S: System>() -> Catalog {
             .iter()
             .map(|step| (step.name.into(), step.goes_back_to.map(Into::into)))
             .collect(),
-        probes: sites_by_name(SiteKind::Probe, machines.probes),
+        probes: sites_by_name(SiteKind::Probe, machines.sites),
         required_probes: machines.required_probes.to_vec(),
-        buggify_sites: sites_by_name(SiteKind::Buggify, &[]),
+        buggify_sites: sites_by_name(SiteKind::Buggify, machines.sites),
         known_bugs: S::known_bugs(),
         faults: None,
         package: None,

@@ -12,6 +12,7 @@ const LOGS_EACH_KEY_APART: u8 = 2;
 const HIDES_WRITE_ERRORS: u8 = 3;
 const TAKES_A_READ_ERROR_FOR_AN_EMPTY_LOG: u8 = 4;
 const REPLACES_A_LOG_THAT_DOES_NOT_OPEN: u8 = 5;
+const COMMITS_TOO_MUCH: u8 = 6;
 
 struct Log<const FLAW: u8> {
     file: Arc<dyn File>,
@@ -56,6 +57,8 @@ impl<const FLAW: u8> Engine for Log<FLAW> {
             }
             self.size += bytes.len() as u64;
         }
+        always!(FLAW != COMMITS_TOO_MUCH || self.size < 2_000, "the log is short");
+        margin!("log.room", 2_000u64.saturating_sub(self.size));
         self.contents.extend(batch.iter().cloned());
         if durable || buggify!("log.syncs_early") { self.file.sync() } else { Ok(()) }
     }
@@ -83,6 +86,14 @@ fn a_sound_log_passes_and_reaches_its_sites_without_a_host() {
     assert!(outcomes.iter().any(|outcome| outcome.probe_hits[0] > 0));
     let mut faults = outcomes.iter().flat_map(|outcome| &outcome.faults);
     assert!(faults.any(|fault| fault.kind == "buggify:log.syncs_early" && fault.count > 0));
+}
+
+#[test]
+fn an_invariant_without_a_host_is_a_property() {
+    let outcomes = outcomes::<COMMITS_TOO_MUCH>("only_faults = []");
+    let violation = outcomes.iter().find_map(|outcome| outcome.violation.as_ref()).unwrap();
+    assert_eq!(violation.property, "the log is short");
+    assert!(violation.summary.contains("engine.rs:"), "{}", violation.summary);
 }
 
 #[test]

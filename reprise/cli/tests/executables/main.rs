@@ -11,6 +11,7 @@ mod diagnosis;
 mod exits;
 mod histories;
 mod history_lines;
+mod hooks;
 mod known_bugs;
 mod lines;
 mod operators;

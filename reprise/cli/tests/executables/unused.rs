@@ -3,7 +3,6 @@
 use crate::workdir::{Workdir, text};
 use crate::{compile_source, run};
 use serde_json::json;
-use std::process::Command;
 
 const HUNT: &str = "hunt --seeds 0..3 --jobs 1 --no-shrink";
 const PROFILE: &str = "[profile]\nduration = '2s'\nonly_faults = ['crash']\n\
@@ -26,37 +25,12 @@ fn add_line(workdir: &Workdir, line: &str) {
 
 /// Checks that a hunt names this input, and passes with the line that it proposes.
 #[track_caller]
-fn does_without(workdir: &Workdir, name: &str) {
+pub fn does_without(workdir: &Workdir, name: &str) {
     let line = format!("may_not_reach = [{name:?}]");
     let error = run(workdir, 2, HUNT)["error"].take();
     assert!(text(&error).contains(&line), "{error}");
     add_line(workdir, &line);
     run(workdir, 0, HUNT);
-}
-
-#[test]
-fn a_buggify_site_in_an_optimised_program_is_no_pass() {
-    let workdir = Workdir::new();
-    let host = concat!(env!("CARGO_MANIFEST_DIR"), "/../host");
-    workdir.write(
-        "Cargo.toml",
-        &format!(
-            "package = {{ name = 'node', version = '0.1.0', edition = '2024' }}\n\
-             bin = [{{ name = 'node', path = 'node.rs' }}]\n\
-             dependencies.reprise-host.path = {host:?}\n\
-             profile.release = {{ lto = true, strip = true }}\n[workspace]"
-        ),
-    );
-    workdir.write("Cargo.lock", include_str!("../../../../Cargo.lock"));
-    workdir.write(
-        "node.rs",
-        "fn main() { assert!(!reprise_host::buggify!(\"early\")); loop { std::thread::park() } }",
-    );
-    let mut cargo = Command::new(env!("CARGO"));
-    cargo.args(["build", "--quiet", "--release", "--offline", "--target-dir", "target"]);
-    assert!(cargo.current_dir(workdir.path("")).status().unwrap().success());
-    workdir.write("reprise.toml", &format!("[[node]]\nprogram = 'target/release/node'\n{PROFILE}"));
-    does_without(&workdir, "buggify!");
 }
 
 fn writes(record: serde_json::Value) -> String {

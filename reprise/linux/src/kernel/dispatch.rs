@@ -95,7 +95,7 @@ impl Running<'_> {
         {
             return self.cannot_run(limit);
         }
-        let name = || call.map_or("stop-faults", |call| call.name());
+        let name = || call.map_or(super::tester_calls::name_of(number), |call| call.name());
         let result = match answer {
             Ok(value) => {
                 if (self.refused.is_some() || self.missed_hint.is_some())

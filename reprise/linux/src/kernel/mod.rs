@@ -18,6 +18,7 @@ mod exec;
 mod futex;
 mod generated_code;
 mod hangs;
+pub(crate) mod hooks;
 mod memory_limits;
 mod mmap;
 mod observation;
@@ -115,6 +116,8 @@ pub(crate) struct Kernel {
     /// The latest feature that was refused in the hope that the program does without, and when.
     refused: Option<processes::Refusal>,
     missed_hint: Option<address_hints::MissedHint>,
+    /// Each process's ID, with a hash of each hook that it has reached.
+    reached_hooks: rustc_hash::FxHashSet<(u32, u64)>,
     /// Decides the order in which directories list their names.
     pub listing_seed: u64,
     /// A hash of the present event's system calls.
@@ -345,6 +348,7 @@ impl Kernel {
             has_taken_stop_signal: false,
             refused: None,
             missed_hint: None,
+            reached_hooks: Default::default(),
             digest: 0,
             debug_info: RefCell::default(),
             places: RefCell::default(),

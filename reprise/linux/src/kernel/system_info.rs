@@ -11,6 +11,7 @@ use crate::memory::STACK_BYTES;
 pub(crate) const PROCESSORS: u64 = 2;
 pub(crate) const MEMORY_BYTES: u64 = 8 << 30;
 pub(super) const RELEASE: &str = "5.10.0";
+/// The hooks for Go know the simulator by this.
 pub(super) const VERSION: &str = "#1 SMP reprise";
 /// The unit of `times` and of `/proc`, in nanoseconds.
 pub(super) const TICK: u64 = 10_000_000;

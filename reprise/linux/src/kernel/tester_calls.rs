@@ -4,8 +4,14 @@ use super::{Answer, Running, Stop, Wait, fail, unsupported};
 use crate::errno::{EAGAIN, ENOSYS, Result};
 use crate::{Report, Stream};
 use reprise_host::Span;
+use reprise_host::tester::HOOK_CALL;
 
 include!("../../guest/numbers.rs");
+
+/// How a report names one of these calls.
+pub(super) fn name_of(number: u32) -> &'static str {
+    if number == HOOK_CALL { "a hook's call" } else { "stop-faults" }
+}
 
 const QUIET_SECONDS_MAX: f64 = 1e9;
 
@@ -16,7 +22,11 @@ pub const SDK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoid
 
 impl Running<'_> {
     #[cold]
-    pub(super) fn tester_call(&mut self, number: u32, [first, second, ..]: [u64; 6]) -> Answer {
+    pub(super) fn tester_call(
+        &mut self,
+        number: u32,
+        [first, second, third, ..]: [u64; 6],
+    ) -> Answer {
         match number {
             CHOOSE => match self.take_choice() {
                 Ok(value) => self.memory().write(first, value)?,
@@ -38,6 +48,7 @@ impl Running<'_> {
                 });
             }
             STOP_FAULTS => return self.stop_faults(first),
+            HOOK_CALL => return self.hook(first, second, third),
             _ => return fail(ENOSYS),
         }
         Ok(0)

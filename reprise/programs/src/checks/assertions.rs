@@ -7,6 +7,8 @@ use super::liveness::LIVENESS;
 use super::violation_on;
 use crate::unused::UnusedInput;
 use reprise::{Inspector, NodeId, Violation};
+use reprise_host::tester::HookKind;
+use reprise_linux::HookCall;
 use reprise_plan::FailureKind;
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -43,6 +45,20 @@ enum Kind {
 impl Assertion {
     pub fn parse(line: &str) -> serde_json::Result<Assertion> {
         serde_json::from_str(&as_strict_json(line)).map(|line: Line| line.antithesis_assert)
+    }
+
+    /// A `sometimes!` or an `always!` that a program has reached.
+    pub fn of_hook(hook: &HookCall, holds: bool) -> Assertion {
+        let location = serde_json::json!({ "file": hook.file, "begin_line": hook.line });
+        Assertion {
+            assert_type: if hook.kind == HookKind::Always { Kind::Always } else { Kind::Sometimes },
+            message: hook.name.clone(),
+            hit: true,
+            must_hit: true,
+            condition: holds,
+            location: serde_json::value::to_raw_value(&location).ok(),
+            details: None,
+        }
     }
 
     /// Its file and line.

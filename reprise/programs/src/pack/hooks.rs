@@ -22,7 +22,9 @@ pub fn unused_hooks(description: &Description, files: &[&[u8]]) -> Vec<UnusedInp
     let mut unused = Vec::new();
     // Put together here, so that reprise's own programs do not hold the mark.
     if is_mentioned(&format!("\0{}\0", reprise_host::BUGGIFY_MARK)) {
-        unused.push(UnusedInput::new("buggify!", "it never fires in an executable"));
+        let reason = "it is compiled out; build with `--features reprise-host/simulation`, or for \
+                      C with `-DREPRISE_HOOKS`";
+        unused.push(UnusedInput::new("buggify!", reason));
     }
     if is_mentioned(FAULT_CONTROL) {
         let reason = "it is not set; use `ANTITHESIS_STOP_FAULTS`";

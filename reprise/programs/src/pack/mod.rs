@@ -120,9 +120,11 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
             let mut findings =
                 run_trial(output, Request { installed: installed.clone(), rehearsed: None })?;
             let commands = trial::untried_commands(&description).into_iter();
+            let has_hooks = !findings.seen.hooks.is_empty();
             for command in commands.filter(|it| {
-                it.root == roots::COMMON
-                    && contents.roots.common.uses_installed_files(&it.programs[0])
+                has_hooks
+                    || it.root == roots::COMMON
+                        && contents.roots.common.uses_installed_files(&it.programs[0])
             }) {
                 let more = run_trial(
                     output,
@@ -130,6 +132,7 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
                 )?;
                 findings.sought.extend(more.sought);
                 findings.loaded.extend(more.loaded);
+                findings.seen.hooks.extend(more.seen.hooks);
             }
             let kept = serde_json::to_vec(&(&findings, findings.sought.fingerprint(&installed)));
             // Without the cache, the next command only takes longer.

@@ -41,7 +41,7 @@ static SURVEY: OnceLock<Arc<Survey>> = OnceLock::new();
 #[derive(Serialize, Deserialize)]
 pub struct Request {
     pub installed: Installed,
-    /// A command to run alone, only to see which files it uses.
+    /// A command to run alone, only to see which files it uses and which hooks it has.
     pub rehearsed: Option<Machine>,
 }
 

@@ -123,7 +123,7 @@ impl System for Programs {
             kill_after: Some(description.kill_after),
             node_settings: &loaded.node_settings,
             has_machine_clock: true,
-            probes: &loaded.probes,
+            sites: &loaded.sites,
             step_targets: &loaded.step_targets,
             required_probes: &loaded.required_probes,
             assertions: &loaded.assertions,

@@ -7,12 +7,15 @@ use crate::checks::liveness::Finish;
 use crate::checks::recovery::Witness;
 use crate::composer::{self, Phase};
 use crate::finally;
+use crate::hooks::HookReport;
 use crate::loaded::loaded;
 use crate::node::{GUEST, Pending, READY_CHECK, STATUS, VISIT};
 use crate::pack::trial;
 use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
+use crate::unused::UnusedInput;
 use reprise::{Inspector, NodeId, Observation, Violation};
+use reprise_host::SiteKind;
 use reprise_linux::{HISTORY_PREFIX, LongComputation, Origin, Report, Stream, Writer};
 use reprise_plan::{Catalog, Departure, FaultKind};
 
@@ -44,6 +47,9 @@ impl Programs {
         }
         let is_encore = self.pending.borrow().is_in_encore();
         match seen {
+            Observation::Emitted { node, event } if let Some(hook) = event.downcast_ref() => {
+                self.read_hook(world, node, hook, is_encore)
+            }
             Observation::Emitted { node, event }
                 if is_encore
                     && let Some(Report::Line { text, writer, .. }) = event.downcast_ref() =>
@@ -246,24 +252,16 @@ impl Programs {
     ) -> Result<(), Violation> {
         trial::note_sdk_line(node, process, text);
         crate::checks::guidance::read(world, text);
-        if let Some(unused) = assertions::unknown_record(text)
-            && !unused.is_among(&loaded().description.may_not_reach)
-        {
-            self.coverage.extend([unused.statistic()]);
+        if let Some(unused) = assertions::unknown_record(text) {
+            self.note_unused(&unused);
         }
         if assertions::completes_setup(text) {
             self.readiness.complete_set_up()?;
         }
         let Some(assertion) = assertions::read(world, node, text, is_whole)? else { return Ok(()) };
-        if assertion.hit {
-            self.liveness.note_assertion(node, &assertion.message);
-        }
-        assertions::check(world, node, &assertion)?;
-        if assertion.is_met() {
-            self.note_met_assertion(world.now(), node, writer, &assertion);
-        }
+        self.judge_assertion(world, node, writer, &assertion)?;
         let name = &assertion.message;
-        if let Some(site) = loaded().probe(name) {
+        if let Some(site) = loaded().site(SiteKind::Probe, name) {
             let hit = assertion.is_met().then_some(site);
             self.pending.borrow_mut().probes.entry(node).or_default().extend(hit);
         } else if assertion.is_probe() && !loaded().description.may_not_reach.contains(name) {
@@ -271,6 +269,49 @@ impl Programs {
             *self.coverage.entry(statistic).or_default() += u64::from(assertion.is_met());
         }
         Ok(())
+    }
+
+    fn read_hook(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        hook: &HookReport,
+        is_encore: bool,
+    ) -> Result<(), Violation> {
+        match hook {
+            HookReport::Undeclared(unused) => self.note_unused(unused),
+            HookReport::Asserted(assertion, writer) if !is_encore => {
+                self.judge_assertion(world, node, *writer, assertion)?
+            }
+            HookReport::Asserted(assertion, writer) if assertion.is_met() => {
+                self.note_met_assertion(world.now(), node, *writer, assertion)
+            }
+            HookReport::Asserted(..) => {}
+        }
+        Ok(())
+    }
+
+    fn judge_assertion(
+        &mut self,
+        world: &dyn Inspector,
+        node: NodeId,
+        writer: Writer,
+        assertion: &Assertion,
+    ) -> Result<(), Violation> {
+        if assertion.hit {
+            self.liveness.note_assertion(node, &assertion.message);
+        }
+        assertions::check(world, node, assertion)?;
+        if assertion.is_met() {
+            self.note_met_assertion(world.now(), node, writer, assertion);
+        }
+        Ok(())
+    }
+
+    fn note_unused(&mut self, unused: &UnusedInput) {
+        if !unused.is_among(&loaded().description.may_not_reach) {
+            self.coverage.extend([unused.statistic()]);
+        }
     }
 
     /// A line that was cut short has no `process`.

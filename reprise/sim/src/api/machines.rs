@@ -30,8 +30,8 @@ pub struct Machines {
     /// Otherwise each process has its own. Such a node's timers also fire early after a suspension
     /// or a step forwards, since it may be waiting on another clock.
     pub has_machine_clock: bool,
-    /// Probes that no macro marks, since they are only known once the program runs.
-    pub probes: &'static [Site],
+    /// Probes and buggify sites that the linker does not list, since they are in the programs.
+    pub sites: &'static [Site],
     /// The names of the probes that some run must hit for a hunt to pass.
     pub required_probes: &'static [String],
     /// The names of the assertions that no macro marks, and that are not probes.

@@ -30,7 +30,7 @@ impl ChecksMade {
     pub fn names(&self) -> BTreeSet<String> {
         let mut names = self.others.take();
         let held = self.table.iter().zip(&self.has_held).filter(|(_, has_held)| **has_held);
-        for (Assertion { name, condition }, _) in held {
+        for (Assertion { name, condition, .. }, _) in held {
             names.insert(name.to_string());
             let (mut term, mut places) = (format!("{name}: {condition}"), 1);
             while !names.insert(term) {

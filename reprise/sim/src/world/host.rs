@@ -17,6 +17,7 @@ use reprise_host::{
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
 use std::fmt;
+use std::panic::Location;
 use std::sync::Arc;
 
 /// The time to hand an IO task to a thread, and its answer back.
@@ -87,7 +88,11 @@ impl<'c, 'a> Context<'c, 'a> {
         }
         if self.world.sites.any_hostless {
             let is_alive = self.world.machines[self.node.index()].power == Power::Running;
-            self.world.collect_hostless(self.node, self.task, is_alive);
+            if let Some((invariant, place)) =
+                self.world.collect_hostless(self.node, self.task, is_alive)
+            {
+                self.stop_at_broken(invariant, place);
+            }
         }
         self.world.machines[self.node.index()].power == Power::Running
     }
@@ -217,6 +222,17 @@ impl<'c, 'a> Context<'c, 'a> {
         self.world.machine(self.node).power = Power::Dying;
         self.world.machine(self.node).mount.drive().cut();
         afterlife::leave_run();
+    }
+
+    #[cold]
+    fn stop_at_broken(&mut self, invariant: &str, place: &Location<'_>) {
+        let (node, file, line) = (self.node, place.file(), place.line());
+        let summary = format!("{node} broke the invariant `{invariant}` at {file}:{line}.");
+        self.stop(Violation {
+            nodes: vec![self.world.identity(node)],
+            events: vec![self.world.recorder.current()],
+            ..Violation::new(invariant, Violation::FAILED_ASSERTION, summary)
+        });
     }
 }
 
@@ -492,7 +508,7 @@ impl Instruments for Context<'_, '_> {
             }
             let prefix = if level == Level::Warn { "warning: " } else { "" };
             self.world.recorder.note(|| Effect::Log(format!("{prefix}{message}")));
-            let place = std::panic::Location::caller();
+            let place = Location::caller();
             let source = || Note::Source(format!("{}:{}", place.file(), place.line()));
             self.world.recorder.note(|| Effect::Note(source()));
         }
@@ -530,14 +546,7 @@ impl Instruments for Context<'_, '_> {
 
     fn violated(&mut self, invariant: &'static str) {
         if self.settle(Boundary::None) {
-            let place = std::panic::Location::caller();
-            let (node, file, line) = (self.node, place.file(), place.line());
-            let summary = format!("{node} broke the invariant `{invariant}` at {file}:{line}.");
-            self.stop(Violation {
-                nodes: vec![self.world.identity(node)],
-                events: vec![self.world.recorder.current()],
-                ..Violation::new(invariant, Violation::FAILED_ASSERTION, summary)
-            });
+            self.stop_at_broken(invariant, Location::caller());
         }
     }
 }

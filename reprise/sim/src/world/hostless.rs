@@ -1,4 +1,4 @@
-//! Probes and buggify sites that are reached with no `Host` at hand, as deep inside a library.
+//! Hooks that are reached with no `Host` at hand, as deep inside a library.
 //!
 //! Such a site has no access to the world. So before a handler runs, the world copies the buggify
 //! faults that are in force into a thread-local variable. The sites that were hit are collected
@@ -9,10 +9,11 @@ use super::{Task, World};
 use crate::Rng;
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};
-use reprise_host::private::{HOSTLESS_HOOK, linkme};
-use reprise_host::{NodeId, Site, SiteKind};
+use reprise_host::private::{HOSTLESS_HOOK, Reached, linkme};
+use reprise_host::{NodeId, SiteKind};
 use reprise_plan::Action;
 use std::cell::RefCell;
+use std::panic::Location;
 
 /// What one handler's sites need, and what they did.
 pub(super) struct Hostless {
@@ -20,7 +21,7 @@ pub(super) struct Hostless {
     /// generator.
     in_force: Vec<(u64, usize, u32, Rng)>,
     /// Each site that was reached, and the fault that made it fire.
-    reached: Vec<(&'static Site, Option<usize>)>,
+    reached: Vec<(Reached, Option<usize>)>,
     index: SiteIndex,
 }
 
@@ -31,11 +32,15 @@ thread_local! {
 
 #[linkme::distributed_slice(HOSTLESS_HOOK)]
 #[linkme(crate = linkme)]
-static HOOK: fn(&'static Site) -> bool = reach;
+static HOOK: fn(Reached) -> Option<bool> = reach;
 
-fn reach(site: &'static Site) -> bool {
+fn reach(hook: Reached) -> Option<bool> {
     CURRENT.with_borrow_mut(|current| {
-        let Some(Hostless { in_force, reached, index }) = current else { return false };
+        let Hostless { in_force, reached, index } = current.as_mut()?;
+        let Reached::Site(site) = hook else {
+            reached.push((hook, None));
+            return Some(false);
+        };
         let name = (site.kind == SiteKind::Buggify).then(|| hash_bytes(site.name.as_bytes()));
         let mut faults = in_force.iter_mut().filter(|(hash, ..)| Some(*hash) == name);
         let fired =
@@ -44,8 +49,8 @@ fn reach(site: &'static Site) -> bool {
         if site.kind == SiteKind::Probe {
             index.mark(index.number(site), true);
         }
-        reached.push((site, fired));
-        fired.is_some()
+        reached.push((hook, fired));
+        Some(fired.is_some())
     })
 }
 
@@ -65,21 +70,35 @@ impl World<'_> {
         }));
     }
 
-    /// Counts the sites that were reached since the last host call, unless the process is dead.
+    /// Counts the sites that were reached since the last host call, unless the process is dead. It
+    /// stops at an invariant that was broken, and gives its name and place.
     #[cold]
-    pub(super) fn collect_hostless(&mut self, node: NodeId, task: Task, is_alive: bool) {
-        let take =
-            |it: &mut Option<Hostless>| it.as_mut().map(|it| std::mem::take(&mut it.reached));
-        for (site, fired) in CURRENT.with_borrow_mut(take).unwrap_or_default() {
-            match (site.kind, fired) {
-                (SiteKind::Probe, _) if is_alive => self.hit_probe(site, node, task),
-                (SiteKind::Probe, _) => self.sites.mark_uncounted(site),
-                (_, Some(fault)) if is_alive => {
+    pub(super) fn collect_hostless(
+        &mut self,
+        node: NodeId,
+        task: Task,
+        is_alive: bool,
+    ) -> Option<(&'static str, &'static Location<'static>)> {
+        let reached = CURRENT.with_borrow_mut(|current| {
+            current.as_mut().map(|hostless| std::mem::take(&mut hostless.reached))
+        });
+        for (hook, fired) in reached.unwrap_or_default() {
+            match (hook, fired) {
+                (Reached::Site(site), _) if site.kind == SiteKind::Probe => match is_alive {
+                    true => self.hit_probe(site, node, task),
+                    false => self.sites.mark_uncounted(site),
+                },
+                (Reached::Held(assertion), _) => self.checks_made.add_assertion(assertion),
+                _ if !is_alive => {}
+                (Reached::Site(site), Some(fault)) => {
                     self.took_effect(fault, || format!("{} fired", site.name))
                 }
-                _ => {}
+                (Reached::Site(_), None) => {}
+                (Reached::Margin(name, value), _) => self.note_margin(name, value),
+                (Reached::Violated(invariant, place), _) => return Some((invariant, place)),
             }
         }
+        None
     }
 
     /// Switches the sites off, and gives what [`World::resume_hostless`] needs.

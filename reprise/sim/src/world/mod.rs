@@ -245,7 +245,7 @@ impl<'a> World<'a> {
                 .iter()
                 .map(|fault| faults::FaultState::new(fault, catalog))
                 .collect(),
-            sites: sites::Sites::new(plan, catalog, machines.probes, probe_marks),
+            sites: sites::Sites::new(plan, catalog, machines.sites, probe_marks),
             foresight,
             damage: Vec::new(),
             survival: Survival::Everything,

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub(super) struct SiteIndex {
     /// The linker's table, which costs a check each time that it is asked for.
     table: &'static [Site],
-    /// The system's further probes, which follow that table in `numbers`.
+    /// The system's further sites, which follow that table in `numbers`.
     more: &'static [Site],
     /// From the linker's order to the catalog's.
     numbers: Rc<[usize]>,
