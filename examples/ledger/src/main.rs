@@ -8,13 +8,19 @@ use axum::{
     http::StatusCode,
     routing::{get, post},
 };
-use openraft::error::{InstallSnapshotError, NetworkError, RPCError, RaftError, RemoteError};
+use openraft::error::{
+    ClientWriteError, InstallSnapshotError, NetworkError, RPCError, RaftError, RemoteError,
+};
 use openraft::network::{RPCOption, RaftNetwork, RaftNetworkFactory};
 use openraft::raft::*;
 use openraft::{BasicNode, Config, SnapshotPolicy};
+use reprise_host::buggify;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, io::Cursor, sync::Arc};
+use std::{collections::BTreeMap, io::Cursor, sync::Arc, time::Duration};
 use store::Store;
+use tokio::time::timeout;
+
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Transfer {
@@ -94,6 +100,7 @@ struct App {
     store: Store,
 }
 
+type Written = Result<ClientWriteResponse<Types>, RaftError<u64, ClientWriteError<u64, BasicNode>>>;
 type Reply<T> = Result<Json<T>, (StatusCode, String)>;
 
 fn unavailable(error: impl std::fmt::Display) -> (StatusCode, String) {
@@ -101,10 +108,20 @@ fn unavailable(error: impl std::fmt::Display) -> (StatusCode, String) {
 }
 
 async fn transfer(State(app): State<App>, Json(transfer): Json<Transfer>) -> Reply<Outcome> {
-    let id = transfer.id.clone();
-    let written = app.raft.client_write(transfer).await.map_err(unavailable)?;
-    tracing::info!(id, index = written.log_id.index, "transfer committed");
+    let patience = if buggify!("proposal.times_out") { Duration::ZERO } else { PROPOSAL_TIMEOUT };
+    let written = match timeout(patience, app.raft.client_write(transfer.clone())).await {
+        Ok(written) => written,
+        Err(_) => propose_again(&app, transfer.clone()).await,
+    };
+    let written = written.map_err(unavailable)?;
+    tracing::info!(id = transfer.id, index = written.log_id.index, "transfer committed");
     Ok(Json(written.data))
+}
+
+/// The first proposal may yet be committed too.
+async fn propose_again(app: &App, transfer: Transfer) -> Written {
+    tracing::warn!(id = transfer.id, "proposing a transfer again");
+    app.raft.client_write(transfer).await
 }
 
 async fn balances(State(app): State<App>) -> Reply<Vec<i64>> {

@@ -4,6 +4,7 @@ use crate::{Outcome, Transfer, Types};
 use openraft::storage::{LogFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::*;
 use redb::{Database, Durability, ReadableTable, TableDefinition, WriteTransaction};
+use reprise_host::{always, margin, sometimes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use std::{collections::BTreeMap, fmt::Debug, io::Cursor, ops::RangeBounds, sync::Arc};
 
@@ -48,11 +49,14 @@ fn decode<T: DeserializeOwned>(
 fn move_money(txn: &WriteTransaction, t: &Transfer) -> anyhow::Result<bool> {
     let mut seen = txn.open_table(SEEN)?;
     if let Some(outcome) = seen.get(&*t.id)? {
+        sometimes!("transfer.is_repeated");
         tracing::info!(id = t.id, "repeated transfer");
         return Ok(outcome.value());
     }
     let mut accounts = txn.open_table(ACCOUNTS)?;
     let from = accounts.get(t.from)?.map_or(0, |v| v.value());
+    always!(from >= 0, "no account is overdrawn");
+    margin!("funds", from as u64);
     let accepted = from >= t.amount;
     if accepted {
         accounts.insert(t.from, from - t.amount)?;
@@ -262,6 +266,7 @@ impl RaftStateMachine<Types> for Store {
     }
 
     async fn install_snapshot(&mut self, meta: &Meta, data: Box<Cursor<Vec<u8>>>) -> Res<()> {
+        sometimes!("snapshot.is_installed");
         tracing::info!(id = meta.snapshot_id, "installing a snapshot");
         let meta = meta.clone();
         self.write(Durability::Immediate, move |txn| {

@@ -2,6 +2,7 @@
 
 use crate::show::quoted;
 use anyhow::{Context, Result};
+use reprise_driver::runner::released_runtime;
 use std::path::{Path, PathBuf};
 
 /// A commit of reprise that anyone can fetch.
@@ -45,11 +46,6 @@ pub fn checkout(given: Option<&Path>) -> Result<PathBuf> {
     checkout.filter(|it| it.join("reprise/sim/Cargo.toml").is_file()).with_context(|| {
         format!("{} is not a checkout of reprise; name one with --checkout", quoted(path))
     })
-}
-
-/// The runtime for executables that a release has beside this program.
-pub fn released_runtime() -> Option<PathBuf> {
-    Some(std::env::current_exe().ok()?.with_file_name("reprise-runtime")).filter(|it| it.is_file())
 }
 
 /// A file of the repository that a release has too, such as a page of the manual.

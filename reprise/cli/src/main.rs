@@ -21,7 +21,6 @@ mod profile;
 mod search_choice;
 mod show;
 mod subject;
-mod system_file;
 mod triage;
 mod view;
 mod visit;

@@ -257,6 +257,7 @@ fn calls_handle(subject: &Subject, run: &Run, number: u64) -> Result<bool> {
 
 /// The same code with full debug information, if the working tree still makes the same run.
 fn debuggable(cx: &Context, choice: &BuildChoice, subject: &Subject, run: &Run) -> Result<Build> {
+    ensure!(choice.system.is_none(), "this needs a cargo package, and cannot use --system");
     let build = cx.builds().make(&Source { mode: Mode::Debuggable, ..choice.source()? })?;
     let again = Runner::new(&build).run(&Input::Plan(&subject.plan))?;
     ensure!(

@@ -19,12 +19,7 @@ jobs:
         with:
           submodules: true
           fetch-depth: 0 # the base of a pull request is built too
-      - uses: dtolnay/rust-toolchain@stable
-        with:
-          components: clippy
-      - uses: Swatinem/rust-cache@v2
-      - run: cargo clippy --all-targets -- -D warnings
-      - run: cargo test
+      # {first steps}
       # Each hunt starts from what the earlier ones learnt.
       - uses: actions/cache@v4
         if: github.event_name != 'push'
@@ -32,11 +27,6 @@ jobs:
           path: ~/reprise-corpus
           key: reprise-corpus-${{ github.run_id }}
           restore-keys: reprise-corpus-
-      - name: Install the version of reprise that Cargo.toml names
-        if: github.event_name != 'push'
-        run: |
-          manifest=$(cargo metadata --format-version 1 | jq -r '.packages[] | select(.name == "reprise").manifest_path')
-          cargo install --locked --path "${manifest%/sim/Cargo.toml}/cli"
       # What is checked out is a merge, whose first parent is the branch that it would go into.
       - name: Hunt for bugs that the pull request brings
         if: github.event_name == 'pull_request'

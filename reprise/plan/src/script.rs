@@ -68,6 +68,9 @@ pub struct Cue {
     pub wants_statuses: bool,
     /// Whether it has the traffic.
     pub wants_traffic: bool,
+    /// Whose first node it names.
+    #[serde(default)]
+    pub wants_node: Option<Target>,
     /// Whose synced files it has.
     pub wants_files: Option<Target>,
 }
@@ -79,6 +82,8 @@ pub enum Watch {
     Replies,
     /// That, or a change in any machine's status.
     Everything,
+    /// That the cue's `wants_node` names some node.
+    Node,
 }
 
 /// What a story sees when its run halts.
@@ -97,6 +102,9 @@ pub struct Scene {
     pub exits: Vec<usize>,
     /// If the cue asked: the bytes of messages that have met a fault so far, by receiver and kind.
     pub traffic: Vec<(u8, String, u64)>,
+    /// The node that the cue asked for, if there is one.
+    #[serde(default)]
+    pub node: Option<crate::NodeId>,
     /// The files that the cue asked for.
     pub files: Files,
 }

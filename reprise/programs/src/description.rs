@@ -27,6 +27,8 @@ pub struct Description {
     /// The executables and libraries that runs are expected to load.
     pub code: Vec<Code>,
     pub ready_made: Option<ReadyMade>,
+    /// Where a story's requests go, if there are none of those.
+    pub client_port: Option<u16>,
     pub service: Option<crate::checks::service::Promise>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,

@@ -62,7 +62,8 @@ pub fn load(bundle: Bundle, image: Image) {
     };
     let client_port = |node| match &description.ready_made {
         Some(clients) if clients.nodes().is_none_or(|count| node < count) => clients.port(),
-        _ => CLOSED_PORT,
+        Some(_) => CLOSED_PORT,
+        None => description.client_port.unwrap_or(CLOSED_PORT),
     };
     let required =
         description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));

@@ -18,6 +18,7 @@ pub struct Args {
 
 pub fn run(cx: &Context, args: Args) -> anyhow::Result<Answer> {
     if args.train {
+        anyhow::ensure!(args.build.system.is_none(), "--train needs a package of handlers");
         eprintln!("Wrote {}", args.build.source()?.train()?.display());
     }
     let build = args.build.get(cx)?;

@@ -13,6 +13,7 @@ mod replay;
 mod report;
 mod seeds;
 mod shrink;
+mod test;
 mod verify;
 mod zoo;
 
@@ -22,7 +23,7 @@ use crate::{Answer, Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a package with a small system that runs at once
+    /// Describe an existing service for its first hunt, or start a package of handlers
     Init(init::Args),
     /// Check many seeds, and shrink and group those that fail
     Hunt(hunt::Args),
@@ -34,6 +35,8 @@ pub enum Command {
     Shrink(shrink::Args),
     /// Test a fix with a finding's plan and many variations of it
     Verify(verify::Args),
+    /// Run saved plans and stories, as a suite of tests
+    Test(test::Args),
     /// Print the plan of a seed or a finding
     Plan(plan::Args),
     /// Compile the system under the simulator, and keep the result
@@ -71,6 +74,7 @@ impl Command {
             Command::Seeds(args) => seeds::run(cx, args),
             Command::Shrink(args) => shrink::run(cx, args),
             Command::Verify(args) => verify::run(cx, args),
+            Command::Test(args) => test::run(cx, args),
             Command::Zoo(args) => zoo::run(cx, args),
             Command::Farm(command) => command.run(cx),
         }

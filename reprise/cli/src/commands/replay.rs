@@ -7,7 +7,8 @@ use crate::{Answer, Context, Exit};
 use anyhow::{Context as _, Result, ensure};
 use console::style;
 use reprise_driver::runner::{Input, Run, Runner};
-use reprise_plan::{FailureKind, TraceHash};
+use reprise_driver::test::Saved;
+use reprise_plan::{FailureKind, Seed, TraceHash};
 use serde_json::json;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -25,6 +26,13 @@ pub struct Args {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let path = PathBuf::from(&args.subject.subject);
+    if args.subject.subject.parse::<Seed>().is_err() && Saved::is_suite(&path) {
+        note("note: that holds many runs, so it is run as by `reprise test`, and none is shown");
+        let SubjectChoice { profile, build, .. } = args.subject;
+        let suite = super::test::Args { paths: vec![path], profile, build, ..Default::default() };
+        return super::test::run(cx, suite);
+    }
     let subject = args.subject.resolve(cx)?;
     subject.named.check_output("--trace", args.trace.as_deref())?;
     let (mut runner, input) = (Runner::new(&subject.build), Input::Plan(&subject.plan));

@@ -5,9 +5,10 @@ use super::outside::{self, Inputs};
 use crate::Context;
 use crate::build_choice::BuildChoice;
 use crate::show::note;
-use crate::system_file::{self, ON_TRIAL, RUNTIME_VARIABLE};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_driver::runner::{Build, Process, git, trace, use_own_sccache};
+use reprise_driver::runner::{
+    Build, ON_TRIAL, Process, RUNTIME_VARIABLE, git, trace, use_own_sccache,
+};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -106,7 +107,7 @@ impl Base {
             (Some(file), _) => {
                 let file = copy.join(file.file_name().unwrap_or_default());
                 programs = outside::programs(&file);
-                let runtime = system_file::runtime(cx)?.canonicalize()?;
+                let runtime = cx.builds().runtime()?.canonicalize()?;
                 own.push(runtime.clone());
                 make.arg("--system").arg(file).env(RUNTIME_VARIABLE, runtime)
             }

@@ -1,11 +1,13 @@
-//! The copy in which a revision is built. Of earlier bases it has only cargo's `target` folder.
+//! The copy in which a revision is built. Of earlier bases it has only caches, such as cargo's `target`.
 
 use super::base::output;
 use anyhow::{Context as _, Result};
+use reprise_driver::runner::copies::{
+    folder_for, link_neighbours, name_for, remove_all_but_caches,
+};
 use reprise_driver::runner::{forget_repository, git};
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::os::unix::fs::symlink;
 use std::path::{Component, Path, PathBuf};
 use std::process::Command;
 use std::time::SystemTime;
@@ -28,13 +30,13 @@ pub struct Checkout<'a> {
 
 impl<'a> Checkout<'a> {
     pub fn make(repository: &'a Path, commit: &'a str) -> Result<Checkout<'a>> {
-        let (folder, _temporary) = folder_for(repository)?;
+        let (folder, _temporary) = folder_for("base", repository)?;
         let lock = File::create(folder.with_extension("lock"))?;
         lock.lock()?;
         match fs::read_to_string(folder.join(ACCEPTED)) {
             Ok(last) if last == commit => {}
             // All files get new dates, so cargo repeats every step that may read one without saying so.
-            Ok(_) => remove_folder(&folder.join("source"))?,
+            Ok(_) => remove_all_but_caches(&folder.join("source"))?,
             // A step that is not repeated cannot be traced, so only an accepted build leaves its outputs.
             Err(_) => remove_folder(&folder)?,
         }
@@ -43,15 +45,7 @@ impl<'a> Checkout<'a> {
         let began = tempfile::tempfile_in(&folder)?.metadata()?.modified()?;
         let it = Checkout { folder, began, repository, commit, _lock: lock, _temporary };
         fs::create_dir_all(it.copy_of(repository))?;
-        // A dependency on `../library` must find it at the same distance from the copy.
-        for outer in repository.ancestors().skip(1) {
-            for neighbour in fs::read_dir(outer).into_iter().flatten() {
-                let neighbour = neighbour?.path();
-                if it.copy_of(&neighbour).symlink_metadata().is_err() {
-                    symlink(&neighbour, it.copy_of(&neighbour))?;
-                }
-            }
-        }
+        link_neighbours(repository, |path| it.copy_of(path))?;
         it.check_out(repository, commit, &it.copy_of(repository))?;
         Ok(it)
     }
@@ -97,7 +91,13 @@ impl<'a> Checkout<'a> {
             output(git.arg("--work-tree").arg(copy).args(words))
         };
         in_copy(&["read-tree", "--reset", "-u", "--no-recurse-submodules", commit])?;
-        in_copy(&["clean", "-ffdxq"])?;
+        // A description's `build` command keeps its compiled dependencies among the files.
+        let others = in_copy(&["ls-files", "--others", "--directory", "--full-name", "-z"])?;
+        for other in others.split_terminator('\0').map(|name| copy.join(name)) {
+            let other = other.components().as_path();
+            remove_all_but_caches(other)
+                .with_context(|| format!("cannot remove {}", other.display()))?;
+        }
         let entries = output(git(repository).args(["ls-tree", "-r", "-z", commit]))?;
         let links = entries.split('\0').filter_map(|it| it.strip_prefix("160000 commit "));
         for (commit, path) in links.filter_map(|it| it.split_once('\t')) {
@@ -118,35 +118,6 @@ fn submodule(repository: &Path, path: &str, commit: &str) -> Result<Option<PathB
     let mut present = paths.map(|(_, path)| repository.join(path)).filter(is_present);
     let moved = || present.find(|it| output(git(it).args(["cat-file", "-e", commit])).is_ok());
     Ok(Some(repository.join(path)).filter(is_present).or_else(moved))
-}
-
-/// Where a repository's bases are built. In a cache it lasts, so that the next needs less compiling.
-///
-/// It is never in the working tree, where it would get the change's `.cargo/config.toml` and the like.
-/// Nor is it in the state directory, since whatever uploads that would follow its links to the rest of
-/// the machine.
-fn folder_for(repository: &Path) -> Result<(PathBuf, Option<TempDir>)> {
-    let is_outside = |path: &PathBuf| {
-        let existing = path.ancestors().find_map(|it| it.canonicalize().ok());
-        path.is_absolute() && existing.is_some_and(|it| !it.starts_with(repository))
-    };
-    let make_in = |cache: &Path| {
-        let folder = cache.join("reprise/base").join(name_for(repository));
-        fs::create_dir_all(&folder).and_then(|()| folder.canonicalize())
-    };
-    let named = std::env::var_os("XDG_CACHE_HOME").map(PathBuf::from);
-    let caches = named.into_iter().chain(std::env::home_dir().map(|it| it.join(".cache")));
-    if let Some(folder) = caches.filter(is_outside).find_map(|it| make_in(&it).ok()) {
-        return Ok((folder, None));
-    }
-    let place = [std::env::temp_dir(), "/tmp".into()].into_iter().find(is_outside);
-    let place = place.context("set XDG_CACHE_HOME to a folder outside the repository")?;
-    let temporary = TempDir::with_prefix_in("reprise-", place)?;
-    Ok((make_in(temporary.path())?, Some(temporary)))
-}
-
-fn name_for(path: &Path) -> String {
-    format!("{:016x}", xxhash_rust::xxh3::xxh3_64(path.as_os_str().as_encoded_bytes()))
 }
 
 /// It follows no link.

@@ -16,6 +16,7 @@ mod known_bugs;
 mod lines;
 mod operators;
 mod pace;
+mod patches;
 mod phases;
 mod published;
 mod races;
@@ -27,6 +28,7 @@ mod roots;
 mod saved_data;
 mod service;
 mod steering;
+mod stories;
 mod supervision;
 mod test_commands;
 mod unused;
@@ -71,9 +73,19 @@ fn compile_source(workdir: &Workdir, source: &str, options: &[&str]) {
 
 #[track_caller]
 fn run(workdir: &Workdir, status: i32, words: &str) -> Value {
-    let mut command = workdir.command(&format!("{words} --system reprise.toml --json"));
+    run_here(workdir, status, &format!("{words} --system reprise.toml"))
+}
+
+/// The same, but it names no description.
+#[track_caller]
+fn run_here(workdir: &Workdir, status: i32, words: &str) -> Value {
+    Running::start(&mut command(workdir, words)).finish().json(status)
+}
+
+fn command(workdir: &Workdir, words: &str) -> Command {
+    let mut command = workdir.command(&format!("{words} --json"));
     command.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", "/usr/bin");
-    Running::start(&mut command).finish().json(status)
+    command
 }
 
 /// Whether a short hunt passes.

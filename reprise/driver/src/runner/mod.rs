@@ -18,9 +18,10 @@ mod build;
 mod run;
 
 pub use build::{
-    Access, Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, Frame, Mode, Process,
-    Provenance, REGRESSIONS, Source, Traced, Use, enclosing_function, forget_repository, git,
-    trace, use_own_sccache,
+    Access, Build, BuildCache, BuildError, BuildId, DEFAULT_STATE, DEFAULT_SYSTEM, Frame, Mode,
+    ON_TRIAL, Process, Provenance, REGRESSIONS, RUNTIME_VARIABLE, Source, Traced, Use, copies,
+    enclosing_function, forget_repository, git, implies_system, released_runtime, trace,
+    use_own_sccache,
 };
 pub(crate) use build::{is_of_tester, with_debug_information};
 pub use reprise_plan::protocol::Limits;

@@ -5,7 +5,9 @@ use crate::triage::TriageError;
 use reprise_plan::PlanError;
 use std::path::{Path, PathBuf};
 
+/// Why a test does not pass.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each message says what its case is")]
 pub enum Error {
     /// The system failed. This is the whole report.
     #[error("{0}")]
@@ -30,6 +32,8 @@ pub enum Error {
     RunEnded,
     #[error("{0} cannot be run: {1}")]
     Invalid(String, PlanError),
+    #[error("{0} cannot be read: {1}")]
+    Unreadable(String, String),
     #[error("{0}: {1}")]
     Io(PathBuf, std::io::Error),
     #[error(transparent)]
@@ -41,12 +45,12 @@ pub enum Error {
 }
 
 impl Error {
-    pub fn at(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
+    pub(super) fn at(path: &Path) -> impl FnOnce(std::io::Error) -> Error {
         move |error| Error::Io(std::path::absolute(path).unwrap_or(path.into()), error)
     }
 
     /// Says whose plan or profile it was that the build refused.
-    pub fn blaming(name: &str) -> impl FnOnce(RunError) -> Error {
+    pub(super) fn blaming(name: &str) -> impl FnOnce(RunError) -> Error {
         move |error| match error {
             RunError::Invalid(error) => Error::Invalid(name.into(), error),
             other => other.into(),

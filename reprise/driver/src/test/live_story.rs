@@ -2,7 +2,7 @@
 
 use super::error::Error;
 use super::project::Project;
-use super::story::PATIENCE;
+use super::story::{PATIENCE, check_role, until_role};
 use super::teller::{Received, Teller, field_of};
 use super::{Simulation, Story, Who};
 use reprise_plan::script::{Files, Watch};
@@ -56,7 +56,10 @@ impl LiveStory {
     /// Takes all the steps of a written story.
     #[track_caller]
     pub fn tell(&mut self, story: &Story) {
-        self.with(|teller| story.tell(teller));
+        assert!(story.settings.is_empty(), "a story under way cannot `set`; give it a profile");
+        self.with(|teller| {
+            story.check_roles(&self.project.catalog.roles).and_then(|()| story.tell(teller))
+        });
         self.must_finish |= !story.draft.faults.is_empty() || !story.draft.probes.is_empty();
     }
 
@@ -135,6 +138,13 @@ impl LiveStory {
         while !holds(self) {
             assert!(self.step(end), "gave up waiting");
         }
+    }
+
+    /// Waits likewise until some node has this role, and gives its number.
+    #[track_caller]
+    pub fn until_role(&mut self, role: &str) -> u8 {
+        let roles = &self.project.catalog.roles;
+        self.with(|teller| check_role(role, roles).and_then(|()| until_role(teller, role))).0
     }
 
     /// Waits likewise until what has come back on a connection is complete, and gives that.

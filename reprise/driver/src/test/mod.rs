@@ -10,8 +10,11 @@
 //! let story = Story::new().wait("2s").partition(0).wait("3s").crash(1).wait("1s").heal();
 //! Simulation::new().check_story(&story, 0..20);
 //!
-//! // The plans that `reprise verify --save` has kept.
+//! // The plans that `reprise verify --save` has kept, and the stories in files beside them.
 //! Simulation::new().check_regressions("regressions");
+//!
+//! // Executables, in place of handlers.
+//! Simulation::system("reprise.toml").check_story(&story, 0..4);
 //! ```
 //!
 //! A test compiles the same build as the driver would, and runs it in child processes, so traps
@@ -23,9 +26,11 @@ mod error;
 mod live_story;
 mod own_package;
 mod project;
+mod saved;
 mod schedule;
 mod simulation;
 mod story;
+mod story_file;
 mod teller;
 
 pub use live_story::{Connection, FaultId, LiveStory};
@@ -34,6 +39,8 @@ pub use reprise_plan::{Action, Chance, NodeId, Outcome, Pick, Span, Target, Thro
 pub use simulation::Simulation;
 pub use story::{Story, Who};
 pub use teller::Received;
+#[doc(hidden)]
+pub use {error::Error, saved::Saved};
 
 /// Where, in a corpus's directory, a system's stories leave their plans.
 #[doc(hidden)]

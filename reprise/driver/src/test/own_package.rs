@@ -1,6 +1,6 @@
 //! Makes a test build the package that it belongs to, with the features that it was compiled with.
 
-use crate::runner::Source;
+use crate::runner::{DEFAULT_SYSTEM, Source, implies_system};
 use crate::test::error::Error;
 use std::fs;
 use std::path::Path;
@@ -9,6 +9,12 @@ use std::path::Path;
 /// command line, and would make the tests of every package check one system.
 pub fn complete(source: &Source) -> Result<Source, Error> {
     let mut source = source.clone();
+    if source.system.is_none() && source.package.is_none() && implies_system(&source.directory) {
+        source.system = Some(source.directory.join(DEFAULT_SYSTEM));
+    }
+    if source.system.is_some() {
+        return Ok(source);
+    }
     let Some((own, has_features)) = source.enclosing_simulation()? else { return Ok(source) };
     if *source.package.get_or_insert(own.clone()) == own
         && has_features

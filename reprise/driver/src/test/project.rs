@@ -7,7 +7,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub struct Project {
     pub build: Build,
     pub catalog: Catalog,
@@ -25,13 +25,17 @@ impl Project {
             return Ok(project.clone());
         }
         let (root, build) = compile_once_a_run(source)?;
-        let config = cargo_config2::Config::load_with_cwd(&root);
-        let is_aliased = config.is_ok_and(|config| config.alias.contains_key("reprise"));
-        let state = root.join(DEFAULT_STATE);
-        let driver = if is_aliased { "cargo reprise" } else { "reprise" };
-        let project = Project { catalog: Runner::new(&build).catalog()?, build, state, driver };
+        let project = Project::new(build, root.join(DEFAULT_STATE))?;
         made.push((source.clone(), project.clone()));
         Ok(project)
+    }
+
+    /// `state` is an absolute path.
+    pub fn new(build: Build, state: PathBuf) -> Result<Project, Error> {
+        let config = cargo_config2::Config::load_with_cwd(state.with_file_name(""));
+        let is_aliased = config.is_ok_and(|config| config.alias.contains_key("reprise"));
+        let driver = if is_aliased { "cargo reprise" } else { "reprise" };
+        Ok(Project { catalog: Runner::new(&build).catalog()?, build, state, driver })
     }
 
     /// Keeps a plan under a name made from its contents, so that no test replaces another's.

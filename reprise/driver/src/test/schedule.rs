@@ -1,7 +1,7 @@
 //! The faults of a story so far, and what it must reach.
 
 use reprise_plan::{
-    Action, Burst, Catalog, CrashPoint, Fault, Outcome, Plan, Span, Target, Trigger,
+    Action, Burst, Catalog, CrashPoint, Fault, FaultKind, Outcome, Plan, Span, Target, Trigger,
 };
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -89,7 +89,8 @@ impl Schedule {
                 ));
             }
             let kind = fault.action.kind();
-            if kind.is_io_error() && runs.iter().all(|run| run.faults[index].count == 0) {
+            let needs_a_call = kind.is_io_error() || kind == FaultKind::Buggify;
+            if needs_a_call && runs.iter().all(|run| run.faults[index].count == 0) {
                 return Err(format!(
                     "the {kind} at {} never fired: no such call followed",
                     fault.at

@@ -1,25 +1,19 @@
 //! The three kinds of test.
 
 use crate::explain::{BuildReplayer, Length, Options, explain};
-use crate::runner::{Input, Run, Runner, Source};
+use crate::runner::{Build, Input, Run, Runner, Source};
 use crate::test::batch::{self, Case, Verdict};
 use crate::test::error::Error;
 use crate::test::project::Project;
 use crate::test::teller::Teller;
-use crate::test::{LiveStory, Story};
-use crate::triage::{BuildOracle, TriageError, shrink, with_luck};
-use reprise_plan::{Catalog, FailureKind, Outcome, Plan, Seed};
-use std::fs;
+use crate::test::{LiveStory, Saved, Story};
+use crate::triage::{BuildOracle, TriageError, shrink};
+use reprise_plan::{FailureKind, Outcome, Plan, Seed};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 
-/// Any edit shifts the schedule, so a plan that ran only under its own luck would soon miss its
-/// bug.
-const LUCKS: usize = 8;
-/// A plan that reaches its probes under a quarter of lucks misses them under so many once in 10^8 times.
-const LUCKS_MAX: usize = 64;
 /// Tests run side by side, so each takes only a few cores.
 const JOBS: usize = 4;
 
@@ -31,11 +25,17 @@ const JOBS: usize = 4;
 #[must_use = "nothing runs until one of the `check_` methods is called"]
 pub struct Simulation {
     source: Source,
+    /// A build to use in place of the source's.
+    made: Option<Project>,
     profile: Option<String>,
     jobs: usize,
     expects_failure: bool,
     is_alone: bool,
 }
+
+// Nothing in it changes once it is made, so a test may catch the panic of a check.
+impl std::panic::UnwindSafe for Simulation {}
+impl std::panic::RefUnwindSafe for Simulation {}
 
 impl Default for Simulation {
     fn default() -> Simulation {
@@ -45,16 +45,31 @@ impl Default for Simulation {
 
 impl Simulation {
     /// The test's own package, with the features that the test was compiled with. If that is no
-    /// simulation, the one that `reprise` would build there.
+    /// simulation, what `reprise` would build there, such as the executables of a `reprise.toml`.
     pub fn new() -> Simulation {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         Simulation {
             source: Source::new("."),
+            made: None,
             profile: None,
             jobs: cores.min(JOBS),
             expects_failure: false,
             is_alone: false,
         }
+    }
+
+    /// The executables that this description names. Its `build` command runs first.
+    pub fn system(description: impl Into<PathBuf>) -> Simulation {
+        let mut simulation = Simulation::new();
+        simulation.source.system = Some(description.into());
+        simulation
+    }
+
+    /// A build that the driver has made, in this state directory.
+    #[doc(hidden)]
+    pub fn of_build(build: &Build, state: &Path) -> Result<Simulation, Error> {
+        let state = std::path::absolute(state).map_err(Error::at(state))?;
+        Ok(Simulation { made: Some(Project::new(build.clone(), state)?), ..Simulation::new() })
     }
 
     /// Builds this package of the workspace instead.
@@ -115,33 +130,42 @@ impl Simulation {
     /// is never hit, under any of the seeds.
     #[track_caller]
     pub fn check_story(&self, story: &Story, seeds: Range<u64>) -> Vec<Outcome> {
-        let play = || {
-            let (project, first) = (Project::of(&self.source)?, OnceLock::new());
-            let outcomes = self.seeds(seeds.clone(), |seed, plan| {
-                let (name, mut teller) =
-                    (format!("the story under seed {seed}"), self.teller(&project, plan));
-                let (told, plan) = (story.tell(&mut teller), teller.plan());
-                match told {
-                    // Checking the plan shows why the run ended.
-                    Ok(()) | Err(Error::RunEnded) => {}
-                    Err(Error::Unmet(what)) => {
-                        let replay = project.replay_command(&project.save(&plan)?);
-                        return Err(Error::Failed(format!(
-                            "{name} fails: {what}\nReplay it: {replay}"
-                        )));
-                    }
-                    Err(error) => return Err(error),
+        self.or_panic(self.play("the story", story, seeds))
+    }
+
+    pub(super) fn play(
+        &self,
+        name: &str,
+        story: &Story,
+        seeds: Range<u64>,
+    ) -> Result<Vec<Outcome>, Error> {
+        let (project, first) = (self.project()?, OnceLock::new());
+        story.check_roles(&project.catalog.roles)?;
+        let outcomes = self.seeds(seeds.clone(), |seed, mut plan| {
+            plan.settings.extend(story.settings.clone());
+            plan.fixed_settings.extend(story.settings.keys().cloned());
+            let (name, mut teller) =
+                (format!("{name} under seed {seed}"), self.teller(&project, plan));
+            let (told, plan) = (story.tell(&mut teller), teller.plan());
+            match told {
+                // Checking the plan shows why the run ended.
+                Ok(()) | Err(Error::RunEnded) => {}
+                Err(Error::Unmet(what)) => {
+                    let replay = project.replay_command(&project.save(&plan)?);
+                    return Err(Error::Failed(format!(
+                        "{name} fails: {what}\nReplay it: {replay}"
+                    )));
                 }
-                if seed.0 == seeds.start {
-                    first.get_or_init(|| plan.clone());
-                }
-                Ok(Case { name, plan })
-            })?;
-            story.draft.check_all_happened(&project.catalog, &outcomes).map_err(Error::Vacuous)?;
-            project.seed_corpus(first.into_inner().expect("there was a seed"))?;
-            Ok(outcomes)
-        };
-        self.or_panic(play())
+                Err(error) => return Err(error),
+            }
+            if seed.0 == seeds.start {
+                first.get_or_init(|| plan.clone());
+            }
+            Ok(Case { name, plan })
+        })?;
+        story.draft.check_all_happened(&project.catalog, &outcomes).map_err(Error::Vacuous)?;
+        project.seed_corpus(first.into_inner().expect("there was a seed"))?;
+        Ok(outcomes)
     }
 
     /// Begins a story that the test goes on to tell, step by step, under one seed.
@@ -151,7 +175,7 @@ impl Simulation {
             if self.expects_failure {
                 return Err(Error::Story("only `check_story` can expect a failure".into()));
             }
-            let project = Project::of(&self.source)?;
+            let project = self.project()?;
             let plan = Runner::new(&project.build).expand(Seed(seed), self.profile.as_deref());
             let teller = self.teller(&project, plan.map_err(Error::blaming("the profile"))?);
             Ok(LiveStory {
@@ -178,41 +202,20 @@ impl Simulation {
         Ok(outcomes.remove(0))
     }
 
-    /// Checks every `.json` plan in a directory, under its own luck and seven others, and returns
-    /// how many plans there were. `reprise verify --save` writes such plans.
+    /// Checks every `.json` plan in a directory, under its own luck and seven others, and plays every
+    /// `.story` file there under eight seeds. Returns how many files there were. `reprise verify
+    /// --save` writes such plans. The path may also be that of one file.
     ///
     /// This also panics if a plan names probes under `expected`, and no run of it reaches them all,
     /// even under more lucks. Such a plan has stopped testing what it was saved for.
     #[track_caller]
-    pub fn check_regressions(&self, directory: impl AsRef<Path>) -> usize {
-        let replay = || {
-            let plans = read_plans(directory.as_ref())?;
-            let catalog = Project::of(&self.source)?.catalog;
-            let mut left = Vec::from_iter(&plans);
-            for first_luck in (0..LUCKS_MAX).step_by(LUCKS) {
-                let outcomes = self.check(left.len() * LUCKS, |_, number| {
-                    let Case { name, plan } = left[number / LUCKS];
-                    let plan = with_luck(plan, (first_luck + number % LUCKS) as u64);
-                    Ok(Case { name: format!("{name} under luck {}", plan.luck), plan })
-                })?;
-                let mut by_plan = outcomes.chunks(LUCKS);
-                left.retain(|case| {
-                    let outcomes = by_plan.next().expect("each plan has its runs");
-                    !outcomes
-                        .iter()
-                        .any(|outcome| reaches_its_probes(&case.plan, &catalog, outcome))
-                });
-                if left.is_empty() {
-                    return Ok(plans.len());
-                }
-            }
-            let stale = left.iter().map(|Case { name, plan }| {
-                let probes = plan.expected.probes.join(" and ");
-                format!("{name} reaches {probes} under none of {LUCKS_MAX} lucks")
-            });
-            Err(Error::Vacuous(Vec::from_iter(stale).join(";\n")))
-        };
-        self.or_panic(replay())
+    pub fn check_regressions(&self, path: impl AsRef<Path>) -> usize {
+        let check = |all: Vec<Saved>| self.try_saved(&all, Saved::SEEDS).map(|()| all.len());
+        self.or_panic(Saved::read_all(path.as_ref()).and_then(check))
+    }
+
+    pub(super) fn project(&self) -> Result<Project, Error> {
+        self.made.clone().map_or_else(|| Project::of(&self.source), Ok)
     }
 
     #[track_caller]
@@ -242,12 +245,12 @@ impl Simulation {
         })
     }
 
-    fn check(
+    pub(super) fn check(
         &self,
         count: usize,
         make: impl Fn(&mut Runner, usize) -> Result<Case, Error> + Sync,
     ) -> Result<Vec<Outcome>, Error> {
-        let project = Project::of(&self.source)?;
+        let project = self.project()?;
         let (case, run) = match batch::check(&project.build, self.jobs, count, make)? {
             Verdict::Passed(outcomes) => return Ok(outcomes),
             Verdict::Failed(failed) => *failed,
@@ -263,29 +266,6 @@ impl Simulation {
         let report = report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"));
         Err(if is_bug { Error::Failed(report) } else { Error::Unsupported(report) })
     }
-}
-
-fn read_plans(directory: &Path) -> Result<Vec<Case>, Error> {
-    let mut paths = fs::read_dir(directory)
-        .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>, _>>())
-        .map_err(Error::at(directory))?;
-    paths.retain(|path| path.extension().is_some_and(|extension| extension == "json"));
-    paths.sort();
-    let read = |path: &PathBuf| {
-        let name = format!("plan {}", path.display());
-        match Plan::from_json(&fs::read_to_string(path).map_err(Error::at(path))?) {
-            Ok(plan) => Ok(Case { name, plan }),
-            Err(error) => Err(Error::Invalid(name, error)),
-        }
-    };
-    paths.iter().map(read).collect()
-}
-
-fn reaches_its_probes(plan: &Plan, catalog: &Catalog, outcome: &Outcome) -> bool {
-    plan.expected.probes.iter().all(|name| {
-        let mut counts = catalog.probes.iter().zip(&outcome.probe_hits);
-        counts.any(|(probe, &hits)| probe.name == *name && hits > 0)
-    })
 }
 
 const WIDTH: usize = 110;

@@ -4,7 +4,8 @@ use super::error::Error;
 use super::schedule::Schedule;
 use super::teller::{Teller, field_of};
 use reprise_plan::script::Watch;
-use reprise_plan::{Action, NodeId, Span, Target, Trigger};
+use reprise_plan::{Action, Chance, NodeId, Span, Target, Trigger};
+use std::collections::BTreeMap;
 
 /// How long a story waits for a reply or a condition.
 pub(super) const PATIENCE: Span = Span::secs(30);
@@ -23,7 +24,7 @@ pub(super) const PATIENCE: Span = Span::secs(30);
 ///     .wait("5s");
 /// ```
 ///
-/// Only [`wait`](Story::wait), [`ask`](Story::ask) and [`until`](Story::until) take time. A fault
+/// Only [`wait`](Story::wait), [`ask`](Story::ask) and the two kinds of `until` take time. A fault
 /// holds until a later step ends it, or else until the story ends. Then comes the profile's calm, in
 /// which the system must recover.
 ///
@@ -32,6 +33,8 @@ pub(super) const PATIENCE: Span = Span::secs(30);
 #[must_use = "a story is played by `Simulation::check_story`"]
 pub struct Story {
     steps: Vec<Step>,
+    /// These hold from the start, in place of what the seed draws.
+    pub(super) settings: BTreeMap<String, u64>,
     /// The faults as they would be if only waits took time.
     pub(super) draft: Schedule,
 }
@@ -40,9 +43,42 @@ pub struct Story {
 enum Step {
     Wait(Span),
     Begin(Target, Action, Option<Trigger>),
-    End(Option<Target>, fn(&Action) -> bool),
+    End(Option<Target>, Ending),
     Ask { to: Target, request: Vec<u8>, reply: Vec<u8> },
     Until { node: u8, name: String, value: String },
+    UntilRole(String),
+}
+
+/// A step that ends faults.
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    verb: &'static str,
+    ends: fn(&Action) -> bool,
+}
+
+impl Ending {
+    pub const RESTART: Ending = Ending {
+        verb: "restart",
+        ends: |action| {
+            matches!(
+                action,
+                Action::Crash | Action::PowerLoss | Action::Wipe | Action::Rollback { .. }
+            )
+        },
+    };
+    pub const RESUME: Ending = Ending {
+        verb: "resume",
+        ends: |action| matches!(action, Action::Pause | Action::Suspend | Action::Freeze),
+    };
+    pub const HEAL: Ending =
+        Ending { verb: "heal", ends: |action| matches!(action, Action::Partition { .. }) };
+    pub const REPAIR: Ending = Ending { verb: "repair", ends: |_| true };
+}
+
+impl std::fmt::Debug for Ending {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.verb)
+    }
 }
 
 /// The nodes that a fault acts on: a node's number, an array of them, a role's name, or any
@@ -80,21 +116,23 @@ impl Who for Target {
 }
 
 impl Story {
-    /// A story that begins as the nodes first boot.
+    /// A story that begins as the nodes first boot, or once a system of executables is ready.
     pub fn new() -> Story {
         Story::default()
     }
 
     /// Lets time pass, such as `"250ms"` or `"3s"`.
     #[track_caller]
-    pub fn wait(mut self, time: &str) -> Story {
-        match time.parse::<Span>() {
-            Ok(time) => {
-                self.draft.now += time;
-                self.steps.push(Step::Wait(time));
-            }
+    pub fn wait(self, time: &str) -> Story {
+        match time.parse() {
+            Ok(time) => self.wait_for(time),
             Err(error) => panic!("cannot wait: {error}"),
         }
+    }
+
+    pub(super) fn wait_for(mut self, time: Span) -> Story {
+        self.draft.now += time;
+        self.steps.push(Step::Wait(time));
         self
     }
 
@@ -118,6 +156,23 @@ impl Story {
         self
     }
 
+    /// Waits until some node has this role. The test fails if that takes 30 seconds.
+    pub fn until_role(mut self, role: &str) -> Story {
+        self.steps.push(Step::UntilRole(role.into()));
+        self
+    }
+
+    /// Gives a setting this value for the whole of the story, whatever the seed draws.
+    pub fn set(mut self, setting: &str, value: u64) -> Story {
+        self.settings.insert(setting.into(), value);
+        self
+    }
+
+    /// Makes a `buggify!` site fire every time, until [`repair`](Story::repair) names these nodes.
+    pub fn buggify(self, site: &str, who: impl Who) -> Story {
+        self.inject(who, Action::Buggify { site: site.into(), per_million: Chance::CERTAIN })
+    }
+
     /// Kills the process. The page cache survives.
     pub fn crash(self, who: impl Who) -> Story {
         self.inject(who, Action::Crash)
@@ -136,10 +191,7 @@ impl Story {
     /// Starts what an earlier step killed.
     #[track_caller]
     pub fn restart(self, who: impl Who) -> Story {
-        use Action::{Crash, PowerLoss, Rollback, Wipe};
-        self.end("restart", Some(who.target()), |action| {
-            matches!(action, Crash | PowerLoss | Wipe | Rollback { .. })
-        })
+        self.must_end(Ending::RESTART, Some(who.target()))
     }
 
     /// Stops the process, while its clocks run on.
@@ -150,9 +202,7 @@ impl Story {
     /// Wakes what an earlier step paused, suspended or froze.
     #[track_caller]
     pub fn resume(self, who: impl Who) -> Story {
-        self.end("resume", Some(who.target()), |it| {
-            matches!(it, Action::Pause | Action::Suspend | Action::Freeze)
-        })
+        self.must_end(Ending::RESUME, Some(who.target()))
     }
 
     /// Cuts these nodes off from the others, both ways. Clients still reach them.
@@ -163,7 +213,7 @@ impl Story {
     /// Ends every partition.
     #[track_caller]
     pub fn heal(self) -> Story {
-        self.end("heal", None, |action| matches!(action, Action::Partition { .. }))
+        self.must_end(Ending::HEAL, None)
     }
 
     /// Starts a fault of any kind.
@@ -177,7 +227,7 @@ impl Story {
     /// Ends every fault, of any kind, that earlier steps aimed at `who`.
     #[track_caller]
     pub fn repair(self, who: impl Who) -> Story {
-        self.end("repair", Some(who.target()), |_| true)
+        self.must_end(Ending::REPAIR, Some(who.target()))
     }
 
     /// Makes the next fault wait until a node hits this `sometimes!` probe. [`Target::Prober`] is
@@ -194,14 +244,30 @@ impl Story {
     }
 
     #[track_caller]
-    fn end(mut self, verb: &str, whose: Option<Target>, ends: fn(&Action) -> bool) -> Story {
-        assert!(
-            self.draft.end_all(whose.as_ref(), ends),
-            "at {} there is nothing to {verb}; name the nodes just as the fault's own step did",
-            self.draft.now
-        );
-        self.steps.push(Step::End(whose, ends));
-        self
+    fn must_end(self, ending: Ending, whose: Option<Target>) -> Story {
+        match self.end(ending, whose) {
+            Ok(story) => story,
+            Err(problem) => panic!("{problem}"),
+        }
+    }
+
+    pub(super) fn end(mut self, ending: Ending, whose: Option<Target>) -> Result<Story, String> {
+        if !self.draft.end_all(whose.as_ref(), ending.ends) {
+            return Err(format!(
+                "at {} there is nothing to {}; name the nodes just as the fault's own step did",
+                self.draft.now, ending.verb
+            ));
+        }
+        self.steps.push(Step::End(whose, ending));
+        Ok(self)
+    }
+
+    /// Refuses to wait for a role that the system lacks. The build checks all other names.
+    pub(super) fn check_roles(&self, roles: &[String]) -> Result<(), Error> {
+        self.steps.iter().try_for_each(|step| match step {
+            Step::UntilRole(role) => check_role(role, roles),
+            _ => Ok(()),
+        })
     }
 
     pub(super) fn tell(&self, teller: &mut Teller) -> Result<(), Error> {
@@ -213,7 +279,10 @@ impl Story {
                     schedule.trigger = trigger.clone().or(schedule.trigger.take());
                     schedule.begin(target.clone(), action.clone());
                 }
-                Step::End(whose, ends) => _ = teller.change().end_all(whose.as_ref(), *ends),
+                Step::End(whose, ending) => {
+                    _ = teller.change().end_all(whose.as_ref(), ending.ends)
+                }
+                Step::UntilRole(role) => _ = until_role(teller, role)?,
                 Step::Ask { to, request, reply } => ask(teller, to, request, reply)?,
                 Step::Until { node, name, value } => until(teller, *node, name, value)?,
             }
@@ -236,6 +305,19 @@ fn ask(teller: &mut Teller, to: &Target, request: &[u8], expected: &[u8]) -> Res
     }
     let [request, got, expected] = [request, got, expected].map(<[u8]>::escape_ascii);
     Err(Error::Unmet(format!("`{request}`, sent at {asked_at}, got `{got}` and not `{expected}`")))
+}
+
+pub(super) fn check_role(role: &str, roles: &[String]) -> Result<(), Error> {
+    if roles.iter().any(|known| known == role) {
+        return Ok(());
+    }
+    Err(Error::Story(format!("the system has no role `{role}`; its roles are {roles:?}")))
+}
+
+pub(super) fn until_role(teller: &mut Teller, role: &str) -> Result<NodeId, Error> {
+    let end = teller.now() + PATIENCE;
+    let holder = teller.await_role(role, end)?;
+    holder.ok_or_else(|| Error::Unmet(format!("by {end}, no node has the role `{role}`")))
 }
 
 fn until(teller: &mut Teller, node: u8, name: &str, value: &str) -> Result<(), Error> {

@@ -8,7 +8,7 @@ use super::error::Error;
 use super::schedule::Schedule;
 use crate::runner::{Build, Runner, StoryProcess};
 use reprise_plan::script::{Bytes, Cue, Files, ReplyPart, Scene, Script, ScriptedRequest, Watch};
-use reprise_plan::{Plan, Span, Target};
+use reprise_plan::{NodeId, Plan, Span, Target};
 use std::collections::HashMap;
 
 /// When the calm begins, while the story's end is not known.
@@ -147,6 +147,16 @@ impl Teller {
         self.schedule.now =
             self.advance(Cue { until: end, watch, wants_statuses, ..Cue::default() })?.now;
         Ok(self.now() < end)
+    }
+
+    /// Lets time pass until some node has a role, and gives it. There may be none by `end`.
+    pub fn await_role(&mut self, role: &str, end: Span) -> Result<Option<NodeId>, Error> {
+        let (watch, wants_node) =
+            (Some((self.now(), Watch::Node)), Some(Target::Role(role.into())));
+        let scene = self.advance(Cue { until: end, watch, wants_node, ..Cue::default() })?;
+        let (now, node) = (scene.now, scene.node);
+        self.schedule.now = now;
+        Ok(node)
     }
 
     fn advance(&mut self, mut cue: Cue) -> Result<&mut Scene, Error> {

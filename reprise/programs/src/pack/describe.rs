@@ -171,6 +171,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         recover_within: file.recover_within,
         finish_within: file.finish_within,
         kill_after: file.kill_after,
+        client_port: file.client_port,
         promises: file.promises,
         finish_upgrades: file.finish_upgrades,
         trial: Trial::default(),

@@ -33,6 +33,8 @@ pub struct SystemFile {
     /// Installed files that the programs look for only after a fault.
     #[serde(default)]
     pub also_uses: Vec<String>,
+    /// Where a story's requests go, if there are no ready-made clients.
+    pub client_port: Option<u16>,
     pub redis: Option<RedisClients>,
     pub http: Option<Box<HttpClients>>,
     pub sql: Option<SqlClients>,

@@ -103,6 +103,10 @@ impl Simulation<'_, '_> {
         self.world.resolve(target, &holder).iter().next()
     }
 
+    fn wanted_node(&self, cue: &Cue) -> Option<NodeId> {
+        self.first_of(cue.wants_node.as_ref()?)
+    }
+
     fn send_request(&mut self, bytes: &[u8], to: &Target) -> Option<ConnId> {
         let machine = self.first_of(to)?;
         self.begin(Actor::Client(CLIENT), EventKind::Arrival, "story", 0, None);
@@ -116,6 +120,7 @@ impl Simulation<'_, '_> {
         let has_changed = match cue.watch.filter(|&(from, _)| from <= now) {
             None => false,
             Some((_, Watch::Replies)) => !story.scene.replies.is_empty(),
+            Some((_, Watch::Node)) => self.wanted_node(cue).is_some(),
             Some((_, Watch::Everything)) => {
                 let before = story.watched.replace(self.statuses());
                 before != story.watched || !story.scene.replies.is_empty()
@@ -142,6 +147,7 @@ impl Simulation<'_, '_> {
         let mut scene = Scene { now, ..std::mem::take(&mut story.scene) };
         if let Some(cue) = &story.cue {
             scene.statuses = cue.wants_statuses.then(|| self.statuses());
+            scene.node = self.wanted_node(cue);
             let traffic = self.world.traffic.iter().filter(|_| cue.wants_traffic);
             let label = |kind| self.world.hooks.label(kind).into();
             scene.traffic =

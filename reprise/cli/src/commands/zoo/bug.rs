@@ -29,7 +29,9 @@ impl Bug {
         let text = std::fs::read_to_string(&patch)
             .with_context(|| format!("cannot read {}", patch.display()))?;
         let field = |name: &str| {
-            let mut header = text.lines().take_while(|line| !line.starts_with("diff "));
+            let mut header = text
+                .lines()
+                .take_while(|line| !line.starts_with("diff ") && !line.starts_with("--- "));
             let value = header.find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
             value.map(str::trim).with_context(|| {
                 format!("{} needs a line `{name}: ...` before its diff", patch.display())

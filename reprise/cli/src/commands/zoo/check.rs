@@ -8,7 +8,7 @@ use crate::show::{self, Table, note};
 use crate::{Answer, Context, Exit};
 use anyhow::{Result, bail};
 use console::style;
-use reprise_driver::runner::{Build, Source};
+use reprise_driver::runner::Build;
 use reprise_driver::triage::{
     FailureType, KnownBug, Likeness, Oracle, Standing, Witness, try_lucks, with_luck,
 };
@@ -32,13 +32,12 @@ struct Proof {
 /// Checks that all patches apply, and that the `chosen` bugs' plans prove them.
 pub fn run(cx: &Context, args: &Args, bugs: &[Bug], chosen: &[&Bug]) -> Result<Answer> {
     let mut others = Vec::new();
-    for folder in FOLDERS_WITHOUT_PLANS.into_iter().filter(|it| args.dir.join(it).is_dir()) {
-        let patches = bug::patches(&args.dir.join(folder))?.into_iter();
+    for folder in FOLDERS_WITHOUT_PLANS.into_iter().filter(|it| args.dir().join(it).is_dir()) {
+        let patches = bug::patches(&args.dir().join(folder))?.into_iter();
         others.extend(patches.map(|patch| (format!("{folder}/{}", bug::stem(&patch)), patch)));
     }
     let patches = bugs.iter().map(|bug| &bug.patch).chain(others.iter().map(|(_, patch)| patch));
-    let patches = patches.cloned().collect();
-    let source = Source { patches, package: args.package.clone(), ..Source::new(".") };
+    let source = args.source(patches.cloned().collect())?;
     let mut applied = source.check_patches()?.into_iter().map(|result| Ok(result?));
     let clean = match chosen {
         [] => None,

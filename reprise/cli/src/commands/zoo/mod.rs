@@ -4,14 +4,14 @@ mod bug;
 mod check;
 mod hunt;
 
-use crate::build_choice::BuildChoice;
+use crate::build_choice::{BuildChoice, implied_system};
 use crate::jobs::Jobs;
 use crate::profile::ProfileChoice;
 use crate::search_choice::SearchChoice;
 use crate::{Answer, Context};
 use anyhow::{Result, ensure};
 use bug::Bug;
-use reprise_driver::runner::Build;
+use reprise_driver::runner::{Build, Source};
 use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
@@ -86,9 +86,15 @@ pub struct Args {
     // The gain was not measured. No journal entry covers it.
     #[arg(long, conflicts_with_all = FOR_HUNTS, conflicts_with_all = ["check", "rotate", "only", "real", "set_aside"])]
     apply_only: bool,
-    /// Where the patches are
-    #[arg(long, value_name = "DIR", default_value = "zoo")]
-    dir: PathBuf,
+    /// Where the patches are [default: `zoo`, here or beside the --system file]
+    #[arg(long, value_name = "DIR")]
+    dir: Option<PathBuf>,
+    /// Plant the bugs in the executables that this TOML or compose file describes. A reprise.toml in
+    /// this folder needs no naming
+    #[arg(long, value_name = "FILE", conflicts_with = "package")]
+    #[arg(default_value = implied_system(), hide_default_value = true)]
+    #[arg(default_value_if("package", clap::builder::ArgPredicate::IsPresent, None))]
+    system: Option<PathBuf>,
     /// The cargo package to build, if the workspace has several [env: REPRISE_PACKAGE]
     #[arg(long, value_name = "NAME")]
     package: Option<String>,
@@ -97,7 +103,7 @@ pub struct Args {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let bugs = Bug::read_all(&args.dir)?;
+    let bugs = Bug::read_all(&args.dir())?;
     let chosen = if args.apply_only { Vec::new() } else { args.choose(&bugs)? };
     if args.check || args.apply_only {
         check::run(cx, &args, &bugs, &chosen)
@@ -132,13 +138,19 @@ impl Args {
         Ok(bugs.iter().cycle().skip(round % bugs.len() * count).take(count).collect())
     }
 
+    fn dir(&self) -> PathBuf {
+        let beside = self.system.as_ref().map(|file| file.with_file_name("zoo"));
+        self.dir.clone().or(beside).unwrap_or("zoo".into())
+    }
+
+    fn source(&self, patches: Vec<PathBuf>) -> Result<Source> {
+        let (package, system) = (self.package.clone(), self.system.clone());
+        BuildChoice { patches, package, system, ..BuildChoice::default() }.source()
+    }
+
     /// The working tree's build, with a bug or clean.
     fn build(&self, cx: &Context, bug: Option<&Bug>) -> Result<Build> {
-        let patches = bug.iter().map(|bug| bug.patch.clone()).collect();
-        let choice =
-            BuildChoice { patches, package: self.package.clone(), ..BuildChoice::default() };
-        let mut source = choice.source()?;
-        source.show_progress = bug.is_none();
-        Ok(cx.builds().make(&source)?)
+        let source = self.source(bug.iter().map(|bug| bug.patch.clone()).collect())?;
+        Ok(cx.builds().make(&Source { show_progress: bug.is_none(), ..source })?)
     }
 }

@@ -1,7 +1,7 @@
 //! Builds kept by ID.
 
 use super::error::At;
-use super::{Build, BuildError, BuildId, Source, compile};
+use super::{Build, BuildError, BuildId, Source, compile, described};
 use std::fs::{self, File, Permissions};
 use std::io::{self, Cursor, ErrorKind, Read, Seek};
 use std::os::unix::fs::{PermissionsExt, symlink};
@@ -49,7 +49,15 @@ impl BuildCache {
 
     /// Compiles `source` and keeps the result.
     pub fn make(&self, source: &Source) -> Result<Build, BuildError> {
-        self.keep(&compile::compile(source)?)
+        match &source.system {
+            Some(file) => described::make(self, source, file),
+            None => self.keep(&compile::compile(source)?),
+        }
+    }
+
+    /// The state directory that holds it.
+    pub(super) fn state(&self) -> &Path {
+        self.directory.parent().expect("it was joined to one")
     }
 
     /// Keeps a copy of an executable that the user has named. That does not vouch for one which

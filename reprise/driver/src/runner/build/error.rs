@@ -39,6 +39,14 @@ pub enum BuildError {
     /// The workspace or its simulation package could not be found.
     #[error("{0}")]
     Workspace(String),
+    /// The executables of a description could not be built or packed.
+    #[error("{file}: {problem}")]
+    Description {
+        /// The description.
+        file: PathBuf,
+        /// What is wrong with it, or with its programs.
+        problem: String,
+    },
     /// A patch could not be applied.
     #[error("patch {patch} does not apply to this tree; bring it up to date\n{problem}")]
     Patch {

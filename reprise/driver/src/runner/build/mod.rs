@@ -2,8 +2,11 @@
 
 mod cache;
 mod compile;
+pub mod copies;
 mod cpuid;
 mod daemons;
+mod described;
+mod described_copy;
 mod diverted;
 mod enclosing;
 mod error;
@@ -17,6 +20,7 @@ mod patch;
 mod patch_check;
 mod patched;
 mod repository;
+mod runtime;
 mod script_reads;
 mod site;
 mod slot;
@@ -31,10 +35,12 @@ mod workspace;
 
 pub use cache::{BuildCache, DEFAULT_STATE, Provenance};
 pub use daemons::use_own_sccache;
+pub use described::{DEFAULT_SYSTEM, ON_TRIAL, implies_system};
 pub use enclosing::enclosing_function;
 pub use error::BuildError;
 pub use git::{forget_repository, git};
 pub use id::BuildId;
+pub use runtime::{RUNTIME_VARIABLE, released_runtime};
 pub(crate) use sources::is_of_tester;
 pub use symbols::Frame;
 pub(crate) use symbols::{Static, Symbols, with_debug_information};
@@ -56,12 +62,14 @@ use std::sync::Arc;
 pub struct Source {
     /// Any directory of a cargo workspace.
     pub directory: PathBuf,
+    /// A description of executables, to be built in place of a package.
+    pub system: Option<PathBuf>,
     /// The package. By default `$REPRISE_PACKAGE`, or else the simulation that holds `directory`,
     /// or else the one whose manifest has a `[package.metadata.reprise]` table.
     pub package: Option<String>,
     /// Exactly the package's features to turn on, in place of its default ones.
     pub features: Option<Vec<String>>,
-    /// Patches to apply, in order, to a copy of the workspace.
+    /// Patches to apply, in order, to a copy of the workspace, or of the description's repository.
     pub patches: Vec<PathBuf>,
     /// Show cargo's progress on standard error.
     pub show_progress: bool,
@@ -93,9 +101,12 @@ impl Source {
         training::train(self)
     }
 
-    /// The root of its workspace.
+    /// The root of its workspace, or the folder of its description.
     pub fn workspace_root(&self) -> Result<PathBuf, BuildError> {
-        Ok(workspace::Workspace::of(self)?.root)
+        match &self.system {
+            Some(file) => described::folder_of(file),
+            None => Ok(workspace::Workspace::of(self)?.root),
+        }
     }
 
     /// The folders that hold the plans of the package's earlier bugs. They need not exist.
@@ -117,7 +128,10 @@ impl Source {
 
     /// Whether each patch on its own applies to the workspace. Nothing is copied or changed.
     pub fn check_patches(&self) -> Result<Vec<Result<(), BuildError>>, BuildError> {
-        let root = self.workspace_root()?;
+        let root = self
+            .system
+            .as_deref()
+            .map_or_else(|| self.workspace_root(), described_copy::root_of)?;
         Ok(self.patches.iter().map(|patch| patch::check(patch, &root)).collect())
     }
 }

@@ -28,6 +28,24 @@ pub struct PatchedCopy {
     target_directory: PathBuf,
 }
 
+/// The patched files, which are not yet in the lasting copy.
+pub struct Staged {
+    scratch: PathBuf,
+    digests: BTreeSet<(PathBuf, u64)>,
+}
+
+impl Staged {
+    pub fn digest(&self) -> u128 {
+        xxhash_rust::xxh3::xxh3_128(format!("{:?}", self.digests).as_bytes())
+    }
+
+    /// Writes them all into `copy`, and removes nothing from it.
+    pub fn add_to(&self, copy: &Path) -> Result<(), BuildError> {
+        let add = |file: &Path| update(&self.scratch.join(file), &copy.join(file));
+        self.digests.iter().try_for_each(|(file, _)| add(file).at(copy.join(file)))
+    }
+}
+
 impl PatchedCopy {
     /// Brings the slot's copy up to date with the workspace and the patches.
     ///
@@ -39,10 +57,41 @@ impl PatchedCopy {
         slot: &Path,
     ) -> Result<PatchedCopy, BuildError> {
         let original = workspace.root.canonicalize().at(&workspace.root)?;
-        let (scratch, root) = (slot.join("scratch"), mirror(slot, &workspace.root));
+        let sources = sources(workspace, !slot.starts_with(&original));
+        let (copy, Staged { scratch, .. }) = PatchedCopy::stage(
+            &workspace.root,
+            &sources,
+            &workspace.target_directory,
+            patches,
+            slot,
+        )?;
+        let is_configuration =
+            |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
+        if let Some(file) = copy.changed.iter().find(is_configuration) {
+            let reason = "cargo is configured by the real tree; make that change there";
+            return Err(BuildError::Unpatched { file: file.clone(), reason: reason.into() });
+        }
+        synchronise(&scratch, &all_files(&scratch), &copy.root)?;
+        repository::imitate(&workspace.root, slot).at(slot)?;
+        for neighbour in &workspace.neighbours {
+            link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
+        }
+        Ok(copy)
+    }
+
+    /// Applies the patches to a scratch copy of the `sources` in `tree`. The lasting copy gets its
+    /// folder, and is otherwise left as it is.
+    pub fn stage(
+        tree: &Path,
+        sources: &BTreeSet<PathBuf>,
+        target_directory: &Path,
+        patches: &[PathBuf],
+        slot: &Path,
+    ) -> Result<(PatchedCopy, Staged), BuildError> {
+        let (scratch, root) = (slot.join("scratch"), mirror(slot, tree));
         make_folder(&scratch).at(&scratch)?;
         clear_the_way(&slot.join("mirror"), &root).at(&root)?;
-        synchronise(&workspace.root, &sources(workspace, !slot.starts_with(&original)), &scratch)?;
+        synchronise(tree, sources, &scratch)?;
         let unpatched = digests(&scratch);
         for patch in patches {
             patch::apply(patch, &scratch)?;
@@ -50,27 +99,16 @@ impl PatchedCopy {
         let patched = digests(&scratch);
         let changes = Vec::from_iter(unpatched.symmetric_difference(&patched));
         fs::write(slot.join(CHANGES), format!("{changes:?}")).at(slot)?;
-        let changed = changes.into_iter().map(|(file, _)| file.clone());
+        let changed = BTreeSet::from_iter(changes.into_iter().map(|(file, _)| file.clone()));
         let copy = PatchedCopy {
             root,
-            original,
-            changed: changed.collect(),
+            original: tree.canonicalize().at(tree)?,
+            changed: changed.into_iter().collect(),
             slot: slot.into(),
-            target_directory: workspace.target_directory.clone(),
+            target_directory: target_directory.into(),
         };
-        let is_configuration =
-            |file: &&PathBuf| CONFIGURATION.iter().any(|it| *file == Path::new(it));
-        if let Some(file) = copy.changed.iter().find(is_configuration) {
-            let reason = "cargo is configured by the real tree; make that change there";
-            return Err(BuildError::Unpatched { file: file.clone(), reason: reason.into() });
-        }
         copy.redirect_links(&scratch).at(&scratch)?;
-        synchronise(&scratch, &all_files(&scratch), &copy.root)?;
-        repository::imitate(&workspace.root, slot).at(slot)?;
-        for neighbour in &workspace.neighbours {
-            link_neighbour(&workspace.root, neighbour, slot).at(neighbour)?;
-        }
-        Ok(copy)
+        Ok((copy, Staged { scratch, digests: patched }))
     }
 
     /// Refuses a compilation that reads the original of a patched file. `inputs` are files, and
@@ -218,26 +256,41 @@ pub fn mirror(slot: &Path, path: &Path) -> PathBuf {
     slot.join("mirror").join(path.strip_prefix("/").unwrap_or(path))
 }
 
-/// Every file that git tracks or would not ignore, whether or not there is a repository, and those that
-/// cargo looks for. A copy that `is_outside` the workspace has none of its configuration above it.
+/// The workspace's files, and those that cargo looks for. A copy that `is_outside` the workspace has
+/// none of its configuration above it.
 fn sources(workspace: &Workspace, is_outside: bool) -> BTreeSet<PathBuf> {
-    let output = workspace.target_directory.clone();
-    let mut walk = WalkBuilder::new(&workspace.root);
-    walk.hidden(false).parents(false).require_git(false).ignore(false).git_global(false);
-    walk.filter_entry(move |entry| entry.file_name() != ".git" && entry.path() != output);
-    let mut files = files(&walk, &workspace.root);
-    files.extend(git::tracked(&workspace.root));
+    let mut files = unignored(&workspace.root, &workspace.target_directory);
     let roots = workspace.package_roots.iter().filter_map(|it| it.canonicalize().ok());
     files.extend(roots.filter_map(|it| Some(it.strip_prefix(&workspace.root).ok()?.into())));
     files.extend(CONFIGURATION.iter().filter(|_| is_outside).map(PathBuf::from));
-    // A link to a folder is copied as a link, and nothing may be written through it.
+    files.insert("Cargo.lock".into());
+    keep_real_files(&workspace.root, &mut files);
+    files
+}
+
+/// Every file that git tracks or would not ignore, whether or not there is a repository. What is in
+/// `outputs`, or in a state directory, is left out.
+pub fn unignored(root: &Path, outputs: &Path) -> BTreeSet<PathBuf> {
+    let outputs = outputs.to_owned();
+    let mut walk = WalkBuilder::new(root);
+    walk.hidden(false).parents(false).require_git(false).ignore(false).git_global(false);
+    walk.filter_entry(move |entry| {
+        entry.path() != outputs
+            && ![".git", DEFAULT_STATE].iter().any(|&name| entry.file_name() == name)
+    });
+    let mut files = files(&walk, root);
+    files.extend(git::tracked(root));
+    files
+}
+
+/// Drops those that are missing. A link to a folder is copied as a link, and nothing may be written
+/// through it, so the files behind one go too.
+pub fn keep_real_files(root: &Path, files: &mut BTreeSet<PathBuf>) {
     let is_linked = |file: &Path| {
         let mut folders = file.ancestors().skip(1).filter(|it| *it != Path::new(""));
-        folders.any(|it| workspace.root.join(it).is_symlink())
+        folders.any(|it| root.join(it).is_symlink())
     };
-    files.insert("Cargo.lock".into());
-    files.retain(|it| workspace.root.join(it).symlink_metadata().is_ok() && !is_linked(it));
-    files
+    files.retain(|it| root.join(it).symlink_metadata().is_ok() && !is_linked(it));
 }
 
 fn all_files(root: &Path) -> BTreeSet<PathBuf> {

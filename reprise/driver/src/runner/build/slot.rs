@@ -8,7 +8,7 @@ use super::workspace::Workspace;
 use super::{BuildError, Mode, Source};
 use std::ffi::OsString;
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
@@ -42,10 +42,14 @@ impl Slot {
                 .map(|number| format!("patched-{number}{own}"))
                 .collect(),
         };
-        let slots = workspace.target_directory.join("reprise");
-        let mut tell_at = source.show_progress.then(|| Instant::now() + PATIENCE);
+        Slot::wait_for(&workspace.target_directory.join("reprise"), &names, source.show_progress)
+    }
+
+    /// Takes the first of these folders in `slots` that is free.
+    pub fn wait_for(slots: &Path, names: &[String], tells: bool) -> Result<Slot, BuildError> {
+        let mut tell_at = tells.then(|| Instant::now() + PATIENCE);
         loop {
-            for name in &names {
+            for name in names {
                 let directory = slots.join(name);
                 fs::create_dir_all(&directory).at(&directory)?;
                 // Cargo knows a copy by its real path, so that is the one to keep out of a build.

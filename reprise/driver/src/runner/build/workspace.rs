@@ -1,7 +1,7 @@
 //! What cargo knows about the workspace that holds a simulation.
 
 use super::{BuildError, Source};
-use cargo_metadata::{Metadata, MetadataCommand, Package, Target};
+use cargo_metadata::{DependencyKind, Metadata, MetadataCommand, Package, Target};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
@@ -112,6 +112,12 @@ pub fn enclosing_simulation(directory: &Path) -> Result<Option<(String, bool)>, 
     Ok(around(&metadata, directory).map(|it| (it.name.to_string(), !it.features.is_empty())))
 }
 
+/// Whether a command in `directory` has a package of handlers to build.
+pub fn has_simulation(directory: &Path) -> bool {
+    let metadata = metadata(directory, vec!["--no-deps".into()]);
+    metadata.is_ok_and(|metadata| choose(&metadata, None, directory).is_ok())
+}
+
 fn around<'a>(metadata: &'a Metadata, directory: &Path) -> Option<&'a Package> {
     let directory = directory.canonicalize().unwrap_or_default();
     let around =
@@ -127,7 +133,10 @@ fn folder(package: &Package) -> PathBuf {
 fn binary(package: &Package) -> Option<&Target> {
     // The others are its earlier names, which `git bisect` may meet.
     let has_main = |name: &str| ["reprise", "reprise-build", "reprise-kit"].contains(&name);
-    let is_build = package.dependencies.iter().any(|other| has_main(&other.name));
+    // A service may depend on it only for its tests.
+    let mut linked =
+        package.dependencies.iter().filter(|other| other.kind == DependencyKind::Normal);
+    let is_build = linked.any(|other| has_main(&other.name));
     let mut binaries = package.targets.iter().filter(|target| target.is_bin());
     binaries.next().filter(|_| is_build && binaries.next().is_none())
 }
@@ -152,7 +161,8 @@ fn choose<'a>(
         [package] => Ok(package),
         [] => Err(format!(
             "the workspace at {root} has no simulation; add an empty [package.metadata.reprise] \
-             table to the package that calls `reprise::main`, or start one with `reprise init`"
+             table to the package that calls `reprise::main`, or start one with `reprise init`. To test \
+             its executables as they are, run `reprise init --system`"
         )),
         _ => {
             let names: Vec<&str> = packages.iter().map(|package| package.name.as_str()).collect();

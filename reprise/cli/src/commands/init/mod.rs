@@ -1,9 +1,12 @@
 //! `reprise init`
 
+mod service;
+mod workflow;
+
 use crate::show::{note, quoted};
 use crate::{Answer, Context, Exit, installation};
 use anyhow::{Context as _, Result, ensure};
-use reprise_driver::runner::DEFAULT_STATE;
+use reprise_driver::runner::{DEFAULT_STATE, released_runtime};
 use serde_json::json;
 use std::fs;
 use std::io::Write;
@@ -13,55 +16,82 @@ use std::process::Command;
 /// Each file of the new package, with its text.
 const PACKAGE: [(&str, &str); 9] = [
     // Under its own name, cargo would take the template for a package, and leave it out of ours.
-    ("Cargo.toml", include_str!("../../template/Cargo.toml.in")),
-    ("clippy.toml", include_str!("../../template/clippy.toml")),
-    ("reference.toml", include_str!("../../template/reference.toml")),
-    ("regressions/README.md", include_str!("../../template/regressions.md")),
-    ("src/disk.rs", include_str!("../../template/src/disk.rs")),
-    ("src/main.rs", include_str!("../../template/src/main.rs")),
-    ("src/node.rs", include_str!("../../template/src/node.rs")),
-    ("src/system.rs", include_str!("../../template/src/system.rs")),
-    ("tests/simulation.rs", include_str!("../../template/tests/simulation.rs")),
+    ("Cargo.toml", include_str!("../../../template/Cargo.toml.in")),
+    ("clippy.toml", include_str!("../../../template/clippy.toml")),
+    ("reference.toml", include_str!("../../../template/reference.toml")),
+    ("regressions/README.md", include_str!("../../../template/regressions.md")),
+    ("src/disk.rs", include_str!("../../../template/src/disk.rs")),
+    ("src/main.rs", include_str!("../../../template/src/main.rs")),
+    ("src/node.rs", include_str!("../../../template/src/node.rs")),
+    ("src/system.rs", include_str!("../../../template/src/system.rs")),
+    ("tests/simulation.rs", include_str!("../../../template/tests/simulation.rs")),
 ];
-/// This one belongs at the root of the workspace.
-const WORKFLOW: (&str, &str) =
-    (".github/workflows/simulation.yml", include_str!("../../template/workflow.yml"));
 const TUTORIAL: &str = "docs/reprise/tutorial.md";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where to put the package. Inside a cargo workspace, it becomes a member
+    /// Where to put the package. Inside a cargo workspace, it becomes a member. With --system, the
+    /// service's folder
     #[arg(value_name = "DIR", default_value = ".")]
     directory: PathBuf,
-    /// The package's name [default: the directory's]
+    /// The package's name, or the service's [default: the directory's]
     #[arg(long)]
     name: Option<String>,
     /// The checkout of reprise to depend on. A relative path stays relative [default: the commit
     /// that this program was installed from, or else the checkout that it was compiled in]
     #[arg(long, value_name = "DIR", env = "REPRISE_CHECKOUT")]
     checkout: Option<PathBuf>,
+    /// Write a description, a workload and a workflow for an existing service, in any language
+    #[arg(long)]
+    system: bool,
+    #[command(flatten)]
+    service: service::Service,
 }
 
-/// Where a package gets reprise's crates, which are in no registry.
+/// Where a project gets reprise's crates, which are in no registry.
 enum Origin {
     Commit(installation::Commit),
     Checkout(PathBuf),
 }
 
-pub fn run(cx: &Context, args: Args) -> Result<Answer> {
-    let origin = match installation::commit().filter(|_| args.checkout.is_none()) {
-        Some(commit) => Origin::Commit(commit),
-        None => Origin::Checkout(installation::checkout(args.checkout.as_deref())?),
-    };
-    for (file, _) in PACKAGE {
-        let path = args.directory.join(file);
-        ensure!(
-            path.symlink_metadata().is_err(),
-            "{} exists, and nothing is overwritten; name a new directory, as in `{}`",
-            quoted(&path),
-            cx.command("init simulation")
-        );
+impl Origin {
+    fn find(given: Option<&Path>) -> Result<Origin> {
+        match installation::commit().filter(|_| given.is_none()) {
+            Some(commit) => Ok(Origin::Commit(commit)),
+            None => Ok(Origin::Checkout(installation::checkout(given)?)),
+        }
     }
+
+    /// A checkout of this very version, if one is at hand.
+    fn checkout(&self) -> Option<PathBuf> {
+        match self {
+            // The folder in which a release was compiled may hold any commit by now.
+            Origin::Commit(_) if released_runtime().is_some() => None,
+            Origin::Commit(_) => installation::checkout(None).ok(),
+            Origin::Checkout(checkout) => Some(checkout.clone()),
+        }
+    }
+}
+
+fn refuse_to_overwrite(directory: &Path, files: &[(&str, &str)], advice: &str) -> Result<()> {
+    for path in files.iter().map(|(file, _)| directory.join(file)) {
+        let is_free = path.symlink_metadata().is_err();
+        ensure!(is_free, "{} exists, and nothing is overwritten; {advice}", quoted(&path));
+    }
+    Ok(())
+}
+
+pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    if args.system {
+        return service::run(cx, args);
+    }
+    let origin = Origin::find(args.checkout.as_deref())?;
+    let advice = format!(
+        "name a new directory, as in `{}`, or describe a service that is here with `{}`",
+        cx.command("init simulation"),
+        cx.command("init --system")
+    );
+    refuse_to_overwrite(&args.directory, &PACKAGE, &advice)?;
 
     // Cargo knows which names are legal, and how to join a workspace.
     let mut init = cargo(["init", "--quiet", "--vcs=none"]);
@@ -87,28 +117,21 @@ pub fn run(cx: &Context, args: Args) -> Result<Answer> {
             format!(r#"path = "{}/reprise/sim""#, escaped(checkout))
         }
     };
-    let fill = |text: &str| {
-        (text.replace("{name}", &name))
-            .replace("{dependency}", &dependency)
-            .replace("{package}", &escaped(&relative(&package, &root)))
-    };
     for (file, text) in PACKAGE {
-        write(&package.join(file), fill(text))?;
+        write(
+            &package.join(file),
+            text.replace("{name}", &name).replace("{dependency}", &dependency),
+        )?;
     }
     // The lock file holds the versions that reprise was tested with. Cargo drops the unused ones.
-    let checkout = match origin {
-        // The folder in which a release was compiled may hold any commit by now.
-        Origin::Commit(_) if installation::released_runtime().is_some() => None,
-        Origin::Commit(_) => installation::checkout(None).ok(),
-        Origin::Checkout(checkout) => Some(checkout),
-    };
+    let checkout = origin.checkout();
     let lock = own_file("Cargo.lock", checkout.as_deref());
-    let lock = lock.and_then(|it| Some(("Cargo.lock", fs::read_to_string(it).ok()?)));
-    for (file, text) in lock.into_iter().chain([(WORKFLOW.0, fill(WORKFLOW.1))]) {
-        if !root.join(file).exists() {
-            write(&root.join(file), text)?;
-        }
+    if let Some(text) = lock.and_then(|file| fs::read_to_string(file).ok())
+        && !root.join("Cargo.lock").exists()
+    {
+        write(&root.join("Cargo.lock"), text)?;
     }
+    workflow::write_for_package(&package, &root)?;
     // This adds what the package needs and changes no version, so that `--locked` works at once.
     let mut settle = cargo(["update", "--quiet", "--workspace"]);
     if let Err(error) = output(settle.current_dir(&package).env("CARGO_NET_RETRY", "0")) {

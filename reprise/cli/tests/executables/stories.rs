@@ -1,0 +1,115 @@
+//! Stories and saved plans of executables: in files, in `cargo test`, and as `init` writes them.
+
+use crate::workdir::{Running, Workdir, list, text};
+use crate::{RUNTIME, command, compile_source, run_here};
+use reprise_driver::runner::RUNTIME_VARIABLE;
+use reprise_driver::test::{Action, Simulation, Story};
+use std::fs;
+use std::process::Command;
+
+/// Two nodes of hooks.c, of which each has the role `up` once it has run for a second.
+fn nodes_with(mistake: &str) -> Workdir {
+    let workdir = Workdir::new();
+    workdir.write("reprise.h", include_str!("../../../host/hooks/reprise.h"));
+    compile_source(&workdir, include_str!("hooks.c"), &["-DREPRISE_HOOKS", "-o", "node"]);
+    workdir.write(
+        "reprise.toml",
+        &format!(
+            "read_only.'/node' = 'node'\n\
+             [[node]]\ncount = 2\nprogram = 'sh'\n\
+             args = ['-c', 'sleep 1; echo is up; exec /node {mistake}']\n\
+             [[role]]\nname = 'up'\nprints = 'is up'\n\
+             [profile]\nduration = '2s'\ncalm = '2s'"
+        ),
+    );
+    fs::create_dir(workdir.path("regressions")).unwrap();
+    workdir
+}
+
+#[test]
+fn each_file_of_a_folder_gets_its_verdict() {
+    let workdir = nodes_with("early");
+    let verdicts = |status, words: &str| {
+        let answer = run_here(&workdir, status, &format!("{words} --jobs 2"));
+        Vec::from_iter(list(&answer["tests"]).iter().map(|test| text(&test["verdict"]).to_owned()))
+    };
+    assert!(text(&run_here(&workdir, 2, "test")["error"]).contains("holds no"));
+
+    let harmless = "until up\nwhen update.begun\ncrash prober\nwait 200ms\nrestart prober\n";
+    workdir.write("regressions/1.story", harmless);
+    assert_eq!(verdicts(0, "test"), ["passed"]);
+    workdir.write("regressions/2.story", "buggify never.asked all\nwait 2s");
+    assert_eq!(verdicts(2, "test"), ["passed", "undecided"]);
+    workdir.write("regressions/3.story", "until up\nbuggify flush.comes_early up\nwait 1s");
+    assert_eq!(verdicts(1, "test regressions"), ["passed", "undecided", "failed"]);
+
+    let failed = run_here(&workdir, 1, "replay regressions/3.story");
+    let report = text(&failed["tests"][0]["report"]);
+    assert!(
+        report.contains("a flush has work") && report.contains("flush.comes_early"),
+        "{report}"
+    );
+    assert_eq!(verdicts(1, "test .reprise/tests"), ["failed"]);
+
+    workdir.write("regressions/4.story", "wait 1s\nwait 2");
+    let error = run_here(&workdir, 2, "test")["error"].take();
+    assert!(text(&error).contains("4.story cannot be read: line 2"), "{error}");
+}
+
+#[test]
+fn a_story_of_executables_is_an_ordinary_test() {
+    if std::env::var_os(RUNTIME_VARIABLE).is_none() {
+        let (workdir, name) =
+            (nodes_with("window"), std::thread::current().name().map(String::from));
+        let mut again = Command::new(std::env::current_exe().unwrap());
+        again.args(["--exact", &name.unwrap()]).env(RUNTIME_VARIABLE, &*RUNTIME);
+        let output = again.current_dir(workdir.path("")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stdout);
+        return assert!(said.contains("ok. 1 passed"), "{said}");
+    }
+    let kill =
+        Story::new().until_role("up").when("update.begun").crash(reprise_plan::Target::Prober);
+    Simulation::new().expect_failure().check_story(&kill.wait("1s"), 0..2);
+    let simulation = Simulation::system("reprise.toml").profile("only_faults = ['pause']");
+    assert_eq!(simulation.check_seeds(0..3).len(), 3);
+
+    let mut story = simulation.begin_story(1);
+    let first = story.until_role("up");
+    assert!(story.now() >= "1s".parse().unwrap());
+    let pause = story.inject(first, Action::Pause);
+    story.wait("1s".parse().unwrap());
+    story.end(pause);
+    story.finish();
+}
+
+/// Follows docs/reprise/start.md.
+#[test]
+fn a_service_goes_from_init_to_a_finding_and_a_passing_test() {
+    let workdir = Workdir::new();
+    workdir.write("server.py", include_str!("unsynced_server.py"));
+    let mut init = command(&workdir, "init --system --port 8000");
+    let init = Running::start(init.args(["--", "python3", "server.py", "8000"])).finish();
+    assert_eq!(list(&init.json(0)["files"]).len(), 3);
+    let workflow = workdir.read(".github/workflows/simulation.yml");
+    assert!(workflow.contains("run: reprise test") && !workflow.contains("cargo clippy"));
+
+    workdir.write("cuts.toml", "duration = '4s'\ncalm = '6s'\nonly_faults = ['power_loss']");
+    let hunt = "hunt --seeds 0..30 --first --no-shrink --jobs 2 --profile cuts.toml";
+    assert_eq!(run_here(&workdir, 1, hunt)["findings"][0]["property"], "linearizability");
+
+    workdir.write(
+        "server.py",
+        &workdir.read("server.py").replace("IS_SYNCED = False", "IS_SYNCED = True"),
+    );
+    let story = |reply| {
+        format!("wait 2s\nask n0 'GET /items/unused HTTP/1.0\\r\\n\\r\\n' 'HTTP/1.0 {reply}'")
+    };
+    workdir.write("regressions/missing.story", &story(404));
+    run_here(&workdir, 0, "test --seeds 0..1 --jobs 2");
+    workdir.write("wrong.story", &story(200));
+    let failed = run_here(&workdir, 1, "test wrong.story --seeds 0..1");
+    assert!(text(&failed["tests"][0]["report"]).contains("got `HTTP/1.0 404"), "{failed:#}");
+
+    let again = Running::start(&mut command(&workdir, "init --system")).finish();
+    assert!(text(&again.json(2)["error"]).contains("reprise.toml exists"));
+}
