@@ -27,6 +27,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
+- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)

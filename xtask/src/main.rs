@@ -62,7 +62,7 @@ enum Command {
     Release(release::Args),
     /// Rewrite the saved plans that no longer show, under a quarter of lucks, what they are kept for
     Replan(replan::Args),
-    /// Follow the tutorial, and check that it works
+    /// Follow the tutorials, and check that they work
     Tutorial(tutorial::Args),
 }
 

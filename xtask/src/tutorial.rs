@@ -1,16 +1,16 @@
-//! `cargo xtask tutorial`: follows the tutorial as a reader would, in an empty directory.
+//! `cargo xtask tutorial`: follows each tutorial as a reader would, in an empty directory.
 //!
 //! What a fenced block means depends on its first line:
 //!
 //! ```text
 //! sh          commands, which must succeed unless a comment says `exits with N`
 //! text        what the last of them printed; the first line must be there, apart from its numbers
-//! rust FILE   the whole of a file
+//! rust FILE   the whole of a file, as is `story FILE`
 //! diff FILE   a change to a file
 //! console     commands that are not run
 //! ```
 //!
-//! A finding's ID stands for the first that a command has printed. A replay command that a failing
+//! `$REPRISE` is this checkout. A finding's ID stands for the first that a command has printed. A replay command that a failing
 //! test prints is run too, from another directory.
 
 use crate::driver;
@@ -19,34 +19,56 @@ use regex::Regex;
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::Instant;
 
-const PAGE: &str = "docs/reprise/tutorial.md";
+/// The pages of `docs/reprise` that are tutorials.
+const PAGES: [&str; 2] = ["tutorial", "ledger"];
 
 #[derive(clap::Args)]
 pub struct Args {
+    /// The pages to follow [default: all]
+    #[arg(value_parser = PAGES)]
+    pages: Vec<String>,
     #[command(flatten)]
     driver: driver::Choice,
 }
 
 pub fn run(args: &Args) -> Result<()> {
-    let (driver, empty) = (args.driver.get()?.path, tempfile::tempdir()?);
+    let driver = &args.driver.get()?.path;
+    let is_chosen = |name: &&str| args.pages.is_empty() || args.pages.iter().any(|page| page == name);
+    std::thread::scope(|scope| {
+        let start = |name| scope.spawn(move || follow(name, driver).context(name));
+        let readers = Vec::from_iter(PAGES.into_iter().filter(is_chosen).map(start));
+        readers.into_iter().try_for_each(|reader| reader.join().expect("a reader does not panic"))
+    })
+}
+
+fn follow(name: &str, driver: &Path) -> Result<()> {
+    let (empty, cache) = (tempfile::tempdir()?, tempfile::tempdir()?);
+    let mut variables =
+        vec![("REPRISE", std::env::current_dir()?), ("XDG_CACHE_HOME", cache.path().into())];
+    if name == "tutorial" {
+        // This keeps the compiled dependencies for the next time. A description finds its own.
+        variables.push(("CARGO_TARGET_DIR", std::path::absolute("target/tutorial")?));
+    }
     let mut reader = Reader {
         programs: driver.parent().context("the driver has no directory")?.into(),
+        variables,
         directory: empty.path().into(),
         printed: String::new(),
         finding: None,
     };
-    let page = fs::read_to_string(PAGE).context(PAGE)?;
+    let page = fs::read_to_string(format!("docs/reprise/{name}.md"))?;
     for block in Regex::new(r"(?ms)^```(\w+) ?(\S*)\n(.*?)^```$")?.captures_iter(&page) {
         let (_, [kind, file, body]) = block.extract();
         let file = reader.directory.join(file);
         match kind {
             "sh" => body.lines().try_for_each(|command| reader.type_in(command))?,
             "text" => reader.expect(body.lines().next().unwrap_or_default())?,
-            "rust" => fs::write(file, body)?,
+            "rust" | "story" => fs::write(file, body)?,
             "diff" => edit(&file, body)?,
             "console" => {}
-            _ => bail!("{PAGE} has a block of the unknown kind `{kind}`"),
+            _ => bail!("it has a block of the unknown kind `{kind}`"),
         }
     }
     Ok(())
@@ -54,6 +76,7 @@ pub fn run(args: &Args) -> Result<()> {
 
 struct Reader {
     programs: PathBuf,
+    variables: Vec<(&'static str, PathBuf)>,
     directory: PathBuf,
     printed: String,
     finding: Option<String>,
@@ -81,13 +104,12 @@ impl Reader {
     }
 
     fn shell(&self, command: &str, directory: &Path, status: i32) -> Result<String> {
-        println!("$ {command}");
         let mut shell = Command::new("sh");
         shell.arg("-c").arg(format!("exec 2>&1\n{command}")).current_dir(directory);
         shell.env("PATH", format!("{}:{}", self.programs.display(), std::env::var("PATH")?));
-        // This keeps the compiled dependencies for the next time.
-        shell.env("CARGO_TARGET_DIR", std::path::absolute("target/tutorial")?);
-        let output = shell.output()?;
+        let began = Instant::now();
+        let output = shell.envs(self.variables.iter().cloned()).output()?;
+        println!("{:>4} s  $ {command}", began.elapsed().as_secs());
         let (printed, got) = (String::from_utf8_lossy(&output.stdout), output.status);
         ensure!(got.code() == Some(status), "{printed}\nit ended with {got}, not {status}");
         Ok(printed.into())

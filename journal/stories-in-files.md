@@ -1,0 +1,21 @@
+# Stories in files, and `reprise test`
+
+## The problem
+
+Stories existed only as Rust, and only for handlers. A team in another language had to write a plan in JSON, with a workload and a luck. `replay` took one plan, so a folder of regressions needed `cargo test`.
+
+## The format
+
+| Option | Verdict |
+|---|---|
+| TOML, as `steps = [{ wait = "2s" }, { crash = "leader" }]` | It needs no parser, but half of each line is punctuation. |
+| Plans with friendlier defaults | A plan gives each fault a start and a length, so inserting a wait means editing all later times. It cannot wait for a leader. |
+| One step to a line, with a shell's quoting | Chosen. Each step calls the method of `Story` with its name, so both forms are one mechanism, and a test compares them. |
+
+## Waiting for a leader
+
+`until` reads a node's status, and executables have none. Adding their roles to it would have changed what the search takes for a new state, and when chainkv's live stories halt. So a story asks the run for a role directly.
+
+## One command
+
+A saved plan must be run under several lucks, since any edit shifts the schedule. That is not what `replay` promises, so the command is `reprise test`. `replay` hands a folder or a story over to it, and says so.
