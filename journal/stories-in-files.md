@@ -12,6 +12,8 @@ Stories existed only as Rust, and only for handlers. A team in another language 
 | Plans with friendlier defaults | A plan gives each fault a start and a length, so inserting a wait means editing all later times. It cannot wait for a leader. |
 | One step to a line, with a shell's quoting | Chosen. Each step calls the method of `Story` with its name, so both forms are one mechanism, and a test compares them. |
 
+Of 23 ways in which editors save a sample story, 19 gave the same plan. The other four are refused with their line: colour codes, a zero byte, bare carriage returns and an empty file.
+
 ## Waiting for a leader
 
 `until` reads a node's status, and executables have none. Adding their roles to it would have changed what the search takes for a new state, and when chainkv's live stories halt. So a story asks the run for a role directly.

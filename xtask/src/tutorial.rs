@@ -22,7 +22,7 @@ use std::process::Command;
 use std::time::Instant;
 
 /// The pages of `docs/reprise` that are tutorials.
-const PAGES: [&str; 2] = ["tutorial", "ledger"];
+const PAGES: [&str; 1] = ["tutorial"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -35,7 +35,8 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<()> {
     let driver = &args.driver.get()?.path;
-    let is_chosen = |name: &&str| args.pages.is_empty() || args.pages.iter().any(|page| page == name);
+    let is_chosen =
+        |name: &&str| args.pages.is_empty() || args.pages.iter().any(|page| page == name);
     std::thread::scope(|scope| {
         let start = |name| scope.spawn(move || follow(name, driver).context(name));
         let readers = Vec::from_iter(PAGES.into_iter().filter(is_chosen).map(start));

@@ -442,6 +442,12 @@ impl Simulation<'_, '_> {
             Some(queued.cause),
         );
         self.describe_stream(Actor::Node(node), queued);
+        self.tell_client(conn, flow, bytes);
+    }
+
+    /// Hands what has come on a connection to the story, if it opened that, or else to the clients.
+    #[inline]
+    fn tell_client(&mut self, conn: ConnId, flow: Flow, bytes: &[u8]) {
         if let Some(story) = &mut self.story
             && story.receive(conn, self.world.now(), bytes)
         {

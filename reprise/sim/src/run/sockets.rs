@@ -1,7 +1,6 @@
 //! Telling clients and processes what has happened to their TCP sockets.
 
 use super::Simulation;
-use crate::ClientEvent;
 use crate::afterlife;
 use crate::digest::hash_bytes;
 use crate::world::{Context, Delivery, Due, Flow, Input, QueuedEvent, Task, conn_of};
@@ -39,11 +38,7 @@ impl Simulation<'_, '_> {
                     return;
                 };
                 self.begin_socket_event(client, socket, flow, queued);
-                let conn = conn_of(socket);
-                self.drive(match flow {
-                    Flow::Close => ClientEvent::Closed(conn),
-                    _ => ClientEvent::Received { conn, bytes: &queued.bytes },
-                });
+                self.tell_client(conn_of(socket), flow, &queued.bytes);
             }
         }
     }
