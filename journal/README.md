@@ -28,6 +28,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
 - [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
+- [Explaining what the servers did](explaining-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
@@ -79,6 +80,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 - [Judging a change against its base](gate.md)
 - [Receipts: why a failing run does not count](receipts.md)
+- [The build of a commit](the-build-of-a-commit.md), which stands for it as a base
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)

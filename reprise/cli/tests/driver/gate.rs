@@ -137,6 +137,20 @@ fn a_check_that_only_the_base_has_is_undecided_until_it_is_named_as_removed() {
 }
 
 #[test]
+fn a_check_whose_source_has_changed_is_undecided_until_it_is_named() {
+    let workdir = Workdir::new();
+    std::fs::copy(&*crate::workdir::CLEAN, workdir.path("base")).unwrap();
+    std::fs::copy(&*crate::workdir::CLEAN, workdir.path("head")).unwrap();
+    let hunt = "hunt --build ./head --base ./base --seeds 0..2 -j1";
+    workdir.edit_source("head", "clients.write(conn, &[kind]);", "clients.write(conn, &[TAKE]);");
+    workdir.json(0, hunt);
+
+    workdir.edit_source("head", "ticket < floor", "ticket+9<floor");
+    assert!(text(&workdir.json(2, hunt)["shortfall"]).contains("`fresh_reads`"));
+    workdir.json(0, &format!("{hunt} --removed fresh_reads --removed unique_tickets"));
+}
+
+#[test]
 fn a_base_that_does_not_exist_is_an_error() {
     let reply = Workdir::new().run("hunt --build CLEAN --base nowhere");
     reply.text(2);
@@ -156,6 +170,15 @@ fn a_bug_that_handlers_declare_fails_no_hunt_and_hides_no_twin_from_the_gate() {
 
     let fixed = format!("hunt {} --seeds 0..9", workdir.plant("fixed", &[declaration]));
     assert!(workdir.json(0, &fixed)["known_bugs"][0]["not_reproduced"].is_string());
+}
+
+#[test]
+fn a_hunt_counts_what_it_spends_on_declared_bugs() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let hunt = format!("hunt {} --seeds 0..60 -j1", workdir.plant("base", &[OLD, declaration]));
+    let hunt = workdir.json(0, &hunt);
+    let [all, known] = ["cpu_seconds", "recheck_cpu_seconds"].map(|name| hunt[name].as_f64());
+    assert!(Some(0.0) < known && known < all, "{known:?} of {all:?}");
 }
 
 #[test]

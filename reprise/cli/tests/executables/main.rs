@@ -14,6 +14,7 @@ mod history_lines;
 mod hooks;
 mod known_bugs;
 mod lines;
+mod looser_checks;
 mod operators;
 mod pace;
 mod patches;

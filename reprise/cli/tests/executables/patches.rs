@@ -138,6 +138,7 @@ fn only_a_cache_outlasts_a_patch_or_a_base() {
         assert!(
             shell.args(["-c", commit]).current_dir(workdir.path("")).status().unwrap().success()
         );
+        workdir.write("notes", "edited");
         run(&workdir, 0, "hunt --base HEAD --seeds 0..2 --jobs 1");
     }
     // The working tree and the base have each been built twice.
