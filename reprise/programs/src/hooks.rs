@@ -67,7 +67,7 @@ pub fn answer(call: &HookCall, host: &mut dyn Host) -> bool {
     let is_broken = is_reached && call.kind == HookKind::Always && call.value == 0;
     let is_assertion = matches!(call.kind, HookKind::Sometimes | HookKind::Always);
     if is_assertion && (call.is_first || is_broken) {
-        host.emit(&HookReport::Asserted(Assertion::of_hook(call, !is_broken), call.writer));
+        host.emit(&HookReport::Asserted(Assertion::of_hook(call, !is_broken), call.writer.clone()));
     }
     let fires = match call.kind {
         HookKind::Sometimes | HookKind::Always => loaded.site(SiteKind::Probe, name).map(|site| {

@@ -281,10 +281,10 @@ impl Programs {
         match hook {
             HookReport::Undeclared(unused) => self.note_unused(unused),
             HookReport::Asserted(assertion, writer) if !is_encore => {
-                self.judge_assertion(world, node, *writer, assertion)?
+                self.judge_assertion(world, node, writer, assertion)?
             }
             HookReport::Asserted(assertion, writer) if assertion.is_met() => {
-                self.note_met_assertion(world.now(), node, *writer, assertion)
+                self.note_met_assertion(world.now(), node, writer, assertion)
             }
             HookReport::Asserted(..) => {}
         }
@@ -295,7 +295,7 @@ impl Programs {
         &mut self,
         world: &dyn Inspector,
         node: NodeId,
-        writer: Writer,
+        writer: &Writer,
         assertion: &Assertion,
     ) -> Result<(), Violation> {
         if assertion.hit {
