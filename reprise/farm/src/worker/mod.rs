@@ -22,8 +22,9 @@ mod idle;
 mod lease;
 mod lease_table;
 mod main_loop;
+mod memory;
 mod spool;
 mod uploader;
 
-pub use executor::run_helper_if_asked;
+pub use executor::{GateCase, Gatekeeper, run_helper_if_asked};
 pub use main_loop::{Config, Error, work};
