@@ -19,9 +19,6 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
 
-/// Bytes a second. Probes that begin from so low a rate cost a sound network little.
-const VERY_NARROW: u64 = 200_000;
-
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);
 
@@ -139,12 +136,11 @@ impl Links {
     }
 
     /// The peers whose links have been full for a second, and what each link carried in that time.
-    /// A very narrow link can set the pace with hardly any backlog, so there any counts while `work_is_late`.
+    /// A link can set the pace with hardly any backlog, so any counts while `work_is_late`.
     pub(crate) fn usage(&self, work_is_late: bool) -> (NodeSet, [u32; NODES]) {
         let is_full = |to: &NodeId| {
             let link = &self.0[to.index()];
-            let may_set_pace = work_is_late && link.carried.bytes() < VERY_NARROW;
-            (link.backlogs << 2).count_ones() >= if may_set_pace { 1 } else { FULL_TICKS }
+            (link.backlogs << 2).count_ones() >= if work_is_late { 1 } else { FULL_TICKS }
         };
         let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
         (all_nodes().filter(is_full).collect(), carried)

@@ -108,9 +108,9 @@ pub enum Message {
     Probed { number: u64 },
 
     /// A client is waiting: are you there? Each node has `missed` so many of the sender's heats in a row.
-    Ping { boot: BootId, heat: u64, missed: [u8; NODES] },
+    Ping { boot: BootId, number: u64, missed: [u8; NODES] },
     /// The answer.
-    Pong { boot: BootId, heat: u64, missed: [u8; NODES] },
+    Pong { boot: BootId, number: u64, missed: [u8; NODES] },
 }
 
 layout!(enum Message {
@@ -139,8 +139,8 @@ layout!(enum Message {
     22: Probe { number, padding },
     23: Probed { number },
     24: SnapshotLent { catalog },
-    25: Ping { boot, heat, missed },
-    26: Pong { boot, heat, missed },
+    25: Ping { boot, number, missed },
+    26: Pong { boot, number, missed },
 });
 
 /// What a process says about itself.
@@ -241,17 +241,15 @@ pub struct Delays {
     pub tick_ms: u32,
     /// Its second longest round trip to a peer. The longest may be that peer's fault.
     pub round_trip_ms: u32,
-    /// Its latest round trip to each peer, less what load may account for.
+    /// Its recent round trips to each peer, less what load may account for.
     pub links_ms: [u32; NODES],
     /// How often each peer's messages have lately been lost, apart from gateways' requests and their answers.
     pub losses: [u8; NODES],
-    /// The peers whose heartbeats were among them.
-    pub missed_from: NodeSet,
     /// How often requests and answers have been lost.
     pub lost_requests: [u8; NODES],
 }
 
-layout!(struct Delays { sync_ms, read_us, lookups, job_ms, event_us, tick_ms, round_trip_ms, links_ms, losses, missed_from, lost_requests });
+layout!(struct Delays { sync_ms, read_us, lookups, job_ms, event_us, tick_ms, round_trip_ms, links_ms, losses, lost_requests });
 
 /// What the links from one node to each peer carry, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

@@ -69,8 +69,8 @@ pub fn message(bytes: &[u8]) -> String {
         Message::SnapshotKeep { after } => format!("snapshot_keep the log after #{after}"),
         Message::Probe { padding, .. } => format!("probe of {} bytes", padding.len()),
         Message::Probed { number } => format!("probed {number}"),
-        Message::Ping { heat, missed, .. } => format!("ping for heat {heat}, missed {missed:?}"),
-        Message::Pong { heat, missed, .. } => format!("pong for heat {heat}, missed {missed:?}"),
+        Message::Ping { number, missed, .. } => format!("ping {number}, missed {missed:?}"),
+        Message::Pong { number, missed, .. } => format!("pong {number}, missed {missed:?}"),
     }
 }
 

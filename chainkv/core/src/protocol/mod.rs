@@ -216,9 +216,10 @@ impl Protocol {
                 let now = io.host.now();
                 self.probe_links(io, Some((from, number)), now);
             }
-            Message::Ping { heat, missed, .. } => self.on_ping(io, from, heat, missed),
-            Message::Pong { heat, missed, .. } => {
-                self.health.lookout.report(from, missed, Some(heat))
+            Message::Ping { number, missed, .. } => self.on_ping(io, from, number, missed),
+            Message::Pong { number, missed, .. } => {
+                self.health.peers.trials.answered(from, number, io.host.now());
+                self.health.lookout.report(from, missed, Some(number))
             }
             Message::Registered { .. }
             | Message::Written { .. }
@@ -267,7 +268,8 @@ impl Protocol {
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
-        let is_due = now.since(self.beat_at) >= HEARTBEAT_AGE;
+        // The first tick comes at any time after the boot, and the first heartbeat a tick later.
+        let is_due = self.ticks == 2 || now.since(self.beat_at) >= HEARTBEAT_AGE;
         if is_due {
             self.beat_at = now;
         }

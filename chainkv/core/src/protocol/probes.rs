@@ -2,7 +2,7 @@
 
 use super::Protocol;
 use super::health::{Missed, is_in_doubt};
-use super::timeouts::TICK;
+use super::timeouts::{TICK, TRIAL_PERIOD};
 use crate::Message;
 use crate::chain::NodeSet;
 use crate::io::{Io, Timer, info};
@@ -49,6 +49,8 @@ impl Protocol {
             self.ping(io, Span::ZERO, now);
         } else if let Some(waited) = waited.filter(|&waited| waited >= self.health.patience) {
             self.ping(io, waited, now);
+        } else if self.health.races_links(now) {
+            self.ping(io, TICK, now);
         } else {
             self.health.lookout.abandon_heat();
             if let Some(waited) = waited {
@@ -69,21 +71,24 @@ impl Protocol {
 
     /// Pings come ever more rarely while all answer though a request has `waited`, or while too few do.
     fn ping(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
+        let longest = if self.health.races_links(now) { TRIAL_PERIOD } else { TICK * 2 };
         let lookout = &mut self.health.lookout;
-        let (heat, began) = lookout.open_heat(now);
+        let (number, began) = lookout.open_heat(now);
         let shortest = Span::millis(self.settings.slow_ms);
-        let lasts = (waited.max(now.since(began)) / 2).min(TICK * 2).max(shortest);
+        let lasts = (waited.max(now.since(began)) / 2).min(longest).max(shortest);
         lookout.is_hurried = waited <= shortest * 2;
-        let ping = Message::Ping { boot: self.me.boot, heat, missed: lookout.missed };
-        io.send_to_peers(self.health.peers.heard(now).map(|(node, _)| node), &ping);
+        let ping = Message::Ping { boot: self.me.boot, number, missed: lookout.missed };
+        let asked: NodeSet = self.health.peers.heard(now).map(|(node, _)| node).collect();
+        io.send_to_peers(asked.iter(), &ping);
+        self.health.peers.trials.sent(number, asked, now);
         self.set_lookout(io, lasts);
     }
 
-    pub(super) fn on_ping(&mut self, io: &mut Io<'_>, from: NodeId, heat: u64, missed: Missed) {
+    pub(super) fn on_ping(&mut self, io: &mut Io<'_>, from: NodeId, number: u64, missed: Missed) {
         let now = io.host.now();
         io.send(
             from,
-            Message::Pong { boot: self.me.boot, heat, missed: self.health.lookout.missed },
+            Message::Pong { boot: self.me.boot, number, missed: self.health.lookout.missed },
         );
         self.health.lookout.report(from, missed, None);
         if !self.health.lookout.is_hurried && is_in_doubt(missed, self.watched_members(now)) {
@@ -97,6 +102,9 @@ impl Protocol {
         self.probe_links(io, None, now);
         if self.health.is_racing {
             self.time_events(io);
+        }
+        if self.health.races_links(now) && !self.health.lookout.is_timer_set {
+            self.ping(io, TICK, now);
         }
         if !self.health.races_disk() {
             return;

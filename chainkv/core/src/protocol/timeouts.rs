@@ -32,9 +32,12 @@ pub(super) const RELAPSE: Span = Span::secs(60);
 /// The same for a node that keeps crashing. It has no vote until it has rejoined, so this is shorter.
 pub(super) const CRASH_PROBATION_MAX: Span = Span::secs(8);
 
-/// A heartbeat counts as missed once a tick finds the last one this old. That lies between one
-/// interval and two, and leaves a tick to spare before the second.
-pub(super) const HEARTBEAT_MISSED: Span = Span::millis(750);
+/// During a race each node pings the others this often.
+pub(super) const TRIAL_PERIOD: Span = Span::millis(125);
+
+/// A link is timed by the pings of this time. It is well under [`SLOW_FOR_MIN`], so that one short break
+/// drops nobody.
+pub(super) const TRIAL_MEMORY: Span = Span::millis(1_250);
 
 /// This much of a round trip is put down to queues while the cluster's own data fills the link.
 pub(super) const QUEUEING: Span = Span::millis(250);
@@ -51,7 +54,7 @@ pub(super) const PROBE_RETRY: Span = Span::secs(2);
 /// How long a node reports the messages that it has missed.
 pub(super) const LOSS_MEMORY: Span = Span::secs(4);
 
-/// How long a chain counts as late after its work has stood still.
+/// How long a chain counts as late after its work has stood still, and a race goes on after any late work.
 pub(super) const LATENESS_MEMORY: Span = Span::secs(2);
 
 /// A member that has lost messages does not wait for `stall_ms` once nothing has committed for this long.

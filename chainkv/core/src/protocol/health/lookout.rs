@@ -24,7 +24,7 @@ pub(in crate::protocol) struct Lookout {
     pub(in crate::protocol) is_timer_set: bool,
     /// Whether that timer ends a heat as soon as it can.
     pub(in crate::protocol) is_hurried: bool,
-    heats: u64,
+    pings: u64,
     open: Option<Heat>,
     pub(in crate::protocol) missed: Missed,
     /// The same, from each peer's latest ping or answer.
@@ -33,6 +33,7 @@ pub(in crate::protocol) struct Lookout {
 
 struct Heat {
     began: Instant,
+    first_ping: u64,
     heard: NodeSet,
     answered: NodeSet,
 }
@@ -46,7 +47,7 @@ impl Lookout {
         }
     }
 
-    /// Notes what a peer has sent with a ping, or with its answer to a heat.
+    /// Notes what a peer has sent with a ping, or with its answer to one.
     pub(in crate::protocol) fn report(
         &mut self,
         from: NodeId,
@@ -54,16 +55,17 @@ impl Lookout {
         answers: Option<u64>,
     ) {
         self.reported[from.index()] = missed;
-        if let Some(heat) = self.open.as_mut().filter(|_| answers == Some(self.heats)) {
+        if let Some(heat) = self.open.as_mut().filter(|heat| answers >= Some(heat.first_ping)) {
             heat.answered.insert(from);
         }
     }
 
-    /// Begins a heat unless one is open, and gives its number and its beginning.
+    /// Begins a heat unless one is open, and gives the next ping's number and the heat's beginning.
     pub(in crate::protocol) fn open_heat(&mut self, now: Instant) -> (u64, Instant) {
-        self.heats += u64::from(self.open.is_none());
-        let (heard, answered) = Default::default();
-        (self.heats, self.open.get_or_insert(Heat { began: now, heard, answered }).began)
+        self.pings += 1;
+        let (first_ping, (heard, answered)) = (self.pings, Default::default());
+        let heat = self.open.get_or_insert(Heat { began: now, first_ping, heard, answered });
+        (self.pings, heat.began)
     }
 
     pub(in crate::protocol) fn abandon_heat(&mut self) {

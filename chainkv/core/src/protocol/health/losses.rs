@@ -5,10 +5,8 @@
 //! else overtaken. Overtaking makes their number go up and down, while losses only raise it. So only a new
 //! high counts, from the next heartbeat on, and until the number falls below it.
 
-use super::Peers;
-use crate::chain::all_nodes;
 use crate::message::{Counts, Traffic};
-use crate::protocol::timeouts::{HEARTBEAT_MISSED, LOSS_MEMORY};
+use crate::protocol::timeouts::LOSS_MEMORY;
 use crate::{BootId, NODES};
 use alloc::collections::VecDeque;
 use reprise_host::{Instant, NodeId};
@@ -22,7 +20,6 @@ struct Inbound {
     /// The process whose heartbeat was last counted, and when that came.
     counted: Option<(BootId, Instant)>,
     tallies: [Tally; Traffic::KINDS],
-    is_overdue: bool,
     /// Whether its messages have ever been seen to overtake each other, so that one high may be chance.
     reorders: bool,
 }
@@ -57,7 +54,6 @@ impl Losses {
     ) {
         let link = &mut self.0[from.index()];
         let before = link.counted.replace((boot, now)).filter(|&(counted, _)| counted == boot);
-        link.is_overdue = false;
         for (tally, sent) in link.tallies.iter_mut().zip(sent) {
             let missing = sent.wrapping_sub(tally.received);
             link.reorders |=
@@ -69,17 +65,9 @@ impl Losses {
         }
     }
 
-    /// A node that is not `on_time` itself may have heartbeats waiting to be read.
-    pub(super) fn tick(&mut self, peers: &Peers, is_on_time: bool, now: Instant) {
-        for (node, link) in all_nodes().zip(&mut self.0) {
-            for tally in &mut link.tallies {
-                tally.highs.retain(|&(since, _)| now.since(since) < LOSS_MEMORY);
-            }
-            let silence = link.counted.map(|(_, at)| now.since(at));
-            link.is_overdue = is_on_time
-                && silence.is_some_and(|silence| {
-                    silence >= HEARTBEAT_MISSED + peers.allowance(node, now)
-                });
+    pub(super) fn tick(&mut self, now: Instant) {
+        for tally in self.0.iter_mut().flat_map(|link| &mut link.tallies) {
+            tally.highs.retain(|&(since, _)| now.since(since) < LOSS_MEMORY);
         }
     }
 
@@ -89,7 +77,7 @@ impl Losses {
             let tally = &link.tallies[traffic as usize];
             // A heartbeat may well overtake other messages, but not the heartbeat before it.
             let count = match traffic {
-                Traffic::Heartbeats => tally.highs.len() + usize::from(link.is_overdue),
+                Traffic::Heartbeats => tally.highs.len(),
                 _ => tally
                     .highs
                     .len()

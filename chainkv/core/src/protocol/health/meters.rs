@@ -114,7 +114,7 @@ impl Stopwatch {
     }
 
     pub(super) fn forget(&mut self) {
-        self.last_step = Span::ZERO;
+        (self.last_step, self.rests_until) = (Span::ZERO, None);
     }
 }
 

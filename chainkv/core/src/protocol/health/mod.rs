@@ -17,6 +17,7 @@ mod standing;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod trials;
 
 pub(super) use capacity::TIMES_WIDER;
 pub(super) use lookout::{Missed, is_in_doubt};
@@ -105,6 +106,8 @@ pub(super) struct Health {
     /// Whether this node asks for a race, and whether it or a peer does.
     pub(super) calls_race: bool,
     pub(super) is_racing: bool,
+    /// When this node last had late work.
+    late_work_at: Option<Instant>,
     /// Whether some link loses messages, so that all should be tried alike.
     pub(super) tries_links: bool,
     /// How long a client's request may take before the members are pinged.
@@ -141,7 +144,7 @@ struct Watched {
     holders: usize,
     /// For how long the tail's round of renewals has been open, though all members are up.
     unrenewed_for: Span,
-    /// For how long none of its entries has committed, whatever the reason.
+    /// For how long none of its entries has committed, though all members had room for them.
     uncommitted_for: Span,
 }
 
@@ -161,6 +164,7 @@ impl Health {
             events: EventMeter::default(),
             calls_race: false,
             is_racing: false,
+            late_work_at: None,
             tries_links: false,
             patience: Span::millis(settings.slow_ms),
             late_at: None,
@@ -230,8 +234,10 @@ impl Health {
         let elapsed = now.since(self.ticked_at).min(TICK * 2);
         self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
         let allowance = self.capacity.allowance(self.me, &self.peers, now);
+        let slack = self.race(now).queueing();
+        self.peers.silence = Span::millis(self.settings.silence_ms) + slack;
         self.peers.tick(allowance, sample.draining_links, now);
-        self.losses.tick(&self.peers, elapsed <= TICK + TICK / 4, now);
+        self.losses.tick(now);
         let before = core::mem::replace(&mut self.sample, sample);
         self.ticked_at = now;
         self.tick_capacity(now);
@@ -262,6 +268,7 @@ impl Health {
     /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
     fn watch_lateness(&mut self, before: &Sample, elapsed: Span, now: Instant) {
         let limit = self.outage_limit();
+        let is_congested = self.watched.as_ref().is_some_and(|it| self.is_congested(&it.chain, now));
         if let Some(watched) = &mut self.watched {
             // A member that is silent, or deaf, may answer as soon as it is back.
             let reachable: NodeSet = self.peers.reachable(now).map(|(node, _)| node).collect();
@@ -275,7 +282,7 @@ impl Health {
                 && before.last > before.committed
                 && self.sample.committed == before.committed;
             watched.uncommitted_for =
-                if stands_still { watched.uncommitted_for + elapsed } else { Span::ZERO };
+                if stands_still && !is_congested { watched.uncommitted_for + elapsed } else { Span::ZERO };
             if stands_still || watched.unrenewed_for >= limit / 2 {
                 self.late_at = Some(now);
             }
@@ -366,7 +373,7 @@ impl Health {
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
         let Watched { chain, since, progress_at, has_served, unrenewed_for, .. } =
             self.watched.as_ref()?;
-        let silence = Span::millis(self.settings.silence_ms);
+        let silence = self.peers.silence;
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
             let evict = |reason| Some(Verdict::Evict(other.node, reason));

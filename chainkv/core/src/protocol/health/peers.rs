@@ -1,16 +1,21 @@
 //! What heartbeats say about the other nodes. Only [`Peers::tail_has_left`] matters for safety, and
 //! it depends on what a heartbeat said, not on when it came.
 
+use super::trials::Trials;
 use crate::chain::{NodeSet, all_nodes};
-use crate::protocol::timeouts::QUEUEING;
+use crate::protocol::timeouts::{QUEUEING, TRIAL_MEMORY};
 use crate::{Chain, NODES, Status};
 use reprise_host::{Instant, NodeId, Span};
 
 pub(in crate::protocol) struct Peers {
     me: NodeId,
-    silence: Span,
+    /// A peer is silent after this long.
+    pub(super) silence: Span,
     latest: [Option<(Status, Instant)>; NODES],
     round_trips: [RoundTrip; NODES],
+    pub(in crate::protocol) trials: Trials,
+    /// When the cluster's own data last filled a link on the way to each peer.
+    loaded_at: [Option<Instant>; NODES],
     /// When data last filled a thin network, which may hold up each peer.
     crowded_at: [Option<Instant>; NODES],
     /// For how long it may.
@@ -49,14 +54,25 @@ impl RoundTrip {
 
 impl Peers {
     pub(in crate::protocol) fn new(me: NodeId, silence: Span) -> Peers {
-        let (round_trips, crowded_at, allowance, busy_links, lost) = Default::default();
-        let latest = [None; NODES];
-        Peers { me, silence, latest, round_trips, crowded_at, allowance, busy_links, lost }
+        Peers {
+            me,
+            silence,
+            latest: [None; NODES],
+            round_trips: Default::default(),
+            trials: Trials::default(),
+            loaded_at: [None; NODES],
+            crowded_at: [None; NODES],
+            allowance: Span::ZERO,
+            busy_links: NodeSet::default(),
+            lost: NodeSet::default(),
+        }
     }
 
     /// A backlog for a node that has failed is no sign of load. So a link excuses only other nodes, and
     /// only while both ends are on time, unless it is seen to be `draining`.
     pub(super) fn tick(&mut self, allowance: Span, draining: NodeSet, now: Instant) {
+        self.trials.tick(self.heard(now).map(|(node, _)| node).collect(), now);
+        self.loaded(now).iter().for_each(|peer| self.loaded_at[peer.index()] = Some(now));
         self.allowance = allowance;
         if allowance == Span::ZERO {
             self.crowded_at = Default::default();
@@ -178,6 +194,18 @@ impl Peers {
             let queueing = QUEUEING * 2 + self.allowance(NodeId(peer as u8), now);
             if is_loaded { trip.without(queueing) } else { trip.latest }
         })
+    }
+
+    /// The same, or the mean of each link's trials if that is longer.
+    pub(super) fn link_times(&self, now: Instant) -> [Span; NODES] {
+        let mut times = self.round_trips(now);
+        for (peer, time) in all_nodes().zip(&mut times) {
+            let loaded_at = self.loaded_at[peer.index()];
+            let was_loaded = loaded_at.is_some_and(|at| now.since(at) < TRIAL_MEMORY);
+            let excused = (QUEUEING * 2 + self.allowance(peer, now)) * u64::from(was_loaded);
+            *time = self.trials.mean(peer, excused, now).max(*time);
+        }
+        times
     }
 
     /// The most of a round trip to one of these nodes that is being put down to load.

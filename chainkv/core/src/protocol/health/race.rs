@@ -83,8 +83,12 @@ impl Race {
 
     /// The longest time that is not slow, given the usual one and a multiple of `slow_ms` that never is.
     fn limit(&self, times_slow: u64, usual: Span) -> Span {
-        let queueing = micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED;
-        self.slow * times_slow + usual * TIMES_USUAL + queueing
+        self.slow * times_slow + usual * TIMES_USUAL + self.queueing()
+    }
+
+    /// How long anything may wait for a processor, with none slower than the rest.
+    pub(super) fn queueing(&self) -> Span {
+        micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED
     }
 
     pub(super) fn sync_max(&self) -> Span {
@@ -136,9 +140,12 @@ impl Race {
         if links_of(self.me).all(|link| exceeds(quick, few, link) != Some(true)) {
             return false;
         }
-        let Some(round_trip) = usual_of_links(|link| self.round_trip(link)) else { return false };
-        let round_trip_max = self.limit(3, round_trip) / divisor;
+        let round_trip_max = self.round_trip_max() / divisor;
         self.is_left_out(|link| exceeds(round_trip_max, self.losses_max() / divisor, link))
+    }
+
+    fn round_trip_max(&self) -> Span {
+        self.limit(3, usual_of_links(|link| self.round_trip(link)).unwrap_or_default())
     }
 
     fn losses_max(&self) -> u64 {
@@ -179,13 +186,13 @@ impl Race {
         counts.any(|by_peer| by_peer.iter().any(|&count| u64::from(count) >= LOSSES_MAX))
     }
 
-    /// Whether two or more of this node's links to the nodes that are `up` are lossy, have lost a heartbeat or are
-    /// silent, and three other nodes have fewer. Each end of one bad link would blame the other.
+    /// Whether two or more of this node's links to the nodes that are `up` are slow, lossy or silent, and
+    /// three other nodes have fewer. Each end of one bad link would blame the other.
     pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
         let misses = |by: NodeId, from: NodeId| {
-            let entrant = self.entrants[by.index()].as_ref();
-            entrant.is_some_and(|(times, hears)| {
-                times.missed_from.contains(from)
+            self.entrants[by.index()].as_ref().is_some_and(|(times, hears)| {
+                let took = millis(times.links_ms[from.index()]);
+                (took > self.slow * 3 && took > self.round_trip_max())
                     || u64::from(times.losses[from.index()]) >= LOSSES_MAX
                     || !hears.contains(from)
             })

@@ -3,9 +3,8 @@
 use super::Health;
 use super::meters::Stopwatch;
 use super::race::{Race, SLOW_OVER_EVENT, millis};
-use crate::chain::all_nodes;
 use crate::message::Traffic;
-use crate::protocol::timeouts::TICK;
+use crate::protocol::timeouts::{LATENESS_MEMORY, TICK};
 use crate::{Delays, NODES, Slowness};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -19,7 +18,11 @@ const SYNCS_PER_ANSWER: u64 = 4;
 impl Health {
     /// Decides what is to be timed until the next tick.
     pub(super) fn plan_probes(&mut self, now: Instant) {
-        self.calls_race = self.sample.has_late_work || self.score > Span::ZERO;
+        if self.sample.has_late_work {
+            self.late_work_at = Some(now);
+        }
+        self.calls_race = self.score > Span::ZERO
+            || self.late_work_at.is_some_and(|at| now.since(at) < LATENESS_MEMORY);
         self.is_racing = self.calls_race || self.peers.heard(now).any(|(_, peer)| peer.calls_race);
         if !self.races_disk() {
             self.reads.forget();
@@ -44,6 +47,12 @@ impl Health {
 
     pub(in crate::protocol) fn races_disk(&self) -> bool {
         self.is_racing && self.has_time_to_spare()
+    }
+
+    /// With no chain to judge, the links' times would decide nothing.
+    pub(in crate::protocol) fn races_links(&self, now: Instant) -> bool {
+        self.races_disk()
+            && (self.watched.is_some() || self.peers.heard(now).any(|(_, peer)| peer.healthy))
     }
 
     /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
@@ -94,11 +103,10 @@ impl Health {
             event_us: in_micros(self.events.latency),
             tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
             round_trip_ms: in_millis(self.peers.round_trip(now)),
-            links_ms: self.peers.round_trips(now).map(in_millis),
+            links_ms: self.peers.link_times(now).map(in_millis),
             losses: core::array::from_fn(|peer| {
                 heartbeats[peer].max(probes[peer]).max(chain[peer])
             }),
-            missed_from: all_nodes().filter(|peer| heartbeats[peer.index()] > 0).collect(),
             lost_requests: self.losses.of(Traffic::Requests),
         }
     }

@@ -382,7 +382,11 @@ impl Protocol {
             return self.health.peers.reachable(now).all(|(_, peer)| peer.last_position <= last);
         }
         let reach = self.store.log.last().index + self.settings.join_lag_entries;
+        // The quorum will do without a slow node, and so without its log.
+        let mut needed = self.health.peers.reachable(now).filter(|&(node, peer)| {
+            peer.slow.is_none() || !self.health.can_do_without(node, now)
+        });
         self.catch_up.is_caught_up(&self.store, &self.health, now)
-            || self.health.peers.reachable(now).all(|(_, peer)| peer.last_position.index <= reach)
+            || needed.all(|(_, peer)| peer.last_position.index <= reach)
     }
 }
