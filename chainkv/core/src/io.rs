@@ -98,7 +98,7 @@ impl Io<'_> {
         entries: &[&Entry],
     ) {
         Message::encode_append(epoch, after, entries, self.outbox.lineage, &mut self.outbox.buffer);
-        self.outbox.links.send(self.host, to, None, Traffic::Chain, &self.outbox.buffer);
+        self.outbox.links.send(self.host, to, None, Some(Traffic::Chain), &self.outbox.buffer);
     }
 
     /// Sends a probe of this many bytes, in parts so that neither end needs a long buffer.

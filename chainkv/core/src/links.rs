@@ -19,6 +19,9 @@ const TICKS_TO_ARRIVE_MAX: u8 = 4;
 /// A link is full if this many of the last six ticks found a backlog.
 const FULL_TICKS: u32 = 5;
 
+/// Bytes a second. Probes that begin from so low a rate cost a sound network little.
+const NARROW: u64 = 2_000_000;
+
 #[derive(Default)]
 pub(crate) struct Links([Link; NODES]);
 
@@ -56,7 +59,7 @@ impl Links {
         host: &mut dyn Host,
         to: NodeId,
         subject: Option<Subject>,
-        traffic: Traffic,
+        traffic: Option<Traffic>,
         bytes: &[u8],
     ) {
         let link = &mut self.0[to.index()];
@@ -71,7 +74,7 @@ impl Links {
         host.send(to, bytes);
         link.sent += bytes.len() as u64;
         let end = link.sent;
-        link.uncounted.push_back((end, traffic));
+        link.uncounted.extend(traffic.map(|traffic| (end, traffic)));
         link.long_messages.extend(subject.map(|it| LongMessage {
             subject: it,
             end,
@@ -84,11 +87,11 @@ impl Links {
         &mut self,
         host: &mut dyn Host,
         to: NodeId,
-        traffic: Traffic,
+        traffic: Option<Traffic>,
         bytes: &[u8],
     ) {
         host.send_expedited(to, bytes);
-        self.0[to.index()].count(traffic);
+        traffic.into_iter().for_each(|traffic| self.0[to.index()].count(traffic));
     }
 
     /// Counts the messages that have left for each peer. What waits behind other data is not lost.
@@ -136,11 +139,12 @@ impl Links {
     }
 
     /// The peers whose links have been full for a second, and what each link carried in that time.
-    /// A link can set the pace with hardly any backlog, so any counts while `work_is_late`.
+    /// A narrow link can set the pace with hardly any backlog, so there any counts while `work_is_late`.
     pub(crate) fn usage(&self, work_is_late: bool) -> (NodeSet, [u32; NODES]) {
+        let total: u64 = self.0.iter().map(|link| link.carried.bytes()).sum();
+        let may_set_pace = work_is_late && total < NARROW;
         let is_full = |to: &NodeId| {
-            let link = &self.0[to.index()];
-            (link.backlogs << 2).count_ones() >= if work_is_late { 1 } else { FULL_TICKS }
+            (self.0[to.index()].backlogs << 2).count_ones() >= if may_set_pace { 1 } else { FULL_TICKS }
         };
         let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
         (all_nodes().filter(is_full).collect(), carried)

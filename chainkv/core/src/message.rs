@@ -404,8 +404,10 @@ impl Message {
         self.subject().is_none() && !matches!(self, Message::Append { .. } | Message::Probe { .. })
     }
 
-    pub(crate) fn traffic(&self) -> Traffic {
-        match self {
+    /// Pings are not counted, since each is timed.
+    pub(crate) fn traffic(&self) -> Option<Traffic> {
+        Some(match self {
+            Message::Ping { .. } | Message::Pong { .. } => return None,
             Message::Append { epoch, .. } if *epoch == Epoch::default() => Traffic::Probes,
             Message::Fetched { .. } => Traffic::Probes,
             Message::Heartbeat { .. } => Traffic::Heartbeats,
@@ -416,7 +418,7 @@ impl Message {
             | Message::ReadDone { .. }
             | Message::ReadRefused { .. } => Traffic::Requests,
             _ => Traffic::Chain,
-        }
+        })
     }
 
     /// What it is about, if it is a request or an answer that carries data.

@@ -1,7 +1,7 @@
 //! Which sets of nodes may form a chain. `journal/the-roll.md` has the whole argument.
 
 use crate::chain::{MAJORITY, NodeSet, all_nodes};
-use crate::{Epoch, Lineage, LineageId, Member, NODES, Origin, Processes, Roll, Seat, Status};
+use crate::{Epoch, LineageId, Member, NODES, Origin, Processes, Roll, Seat, Status};
 use alloc::vec::Vec;
 use reprise_host::NodeId;
 
@@ -58,7 +58,9 @@ pub fn find_quorum<'a>(
             seats.iter().map(|&(node, _)| node).collect(),
         )));
     }
-    let replaced = lacking(&seats, &nodes[0].1.lineage);
+    // Each node names only some of the ancestors, and the answer must not depend on which comes first.
+    let ancestors: Vec<_> = nodes.iter().flat_map(|(_, node)| node.lineage.ancestry()).collect();
+    let replaced = lacking(&seats, nodes[0].1.lineage.id, &ancestors);
     if replaced.is_empty() { Ok(Quorum::AllFive) } else { Err(NoQuorum::Replaced(replaced)) }
 }
 
@@ -95,16 +97,16 @@ pub(crate) fn too_many_blank(nodes: &[(NodeId, &Status)]) -> Option<NodeSet> {
 /// If all five are here and none is lacking, they include every member of the newest chain. They
 /// include those of the latest chain that is known to have committed. One of those confirmed the next
 /// chain that started, and so asks for its members, and so on.
-fn lacking(seats: &[(NodeId, &Seat)], lineage: &Lineage) -> NodeSet {
-    let own_origin = origin_of(lineage.id, seats);
+fn lacking(seats: &[(NodeId, &Seat)], lineage: LineageId, ancestors: &[LineageId]) -> NodeSet {
+    let own_origin = origin_of(lineage, seats);
     if own_origin == Origin::Unproven {
         // Nothing shows that these machines have any part in this data. They may all have copies.
         return all_nodes().collect();
     }
     let mut lacking = NodeSet::default();
     for (keeper, roll) in rolls(seats) {
-        let is_ancestor = lineage.ancestry().any(|id| id == roll.lineage);
-        let is_related = is_ancestor || roll.lineage == lineage.id;
+        let is_ancestor = ancestors.contains(&roll.lineage);
+        let is_related = is_ancestor || roll.lineage == lineage;
         if is_ancestor && own_origin != Origin::Recovery {
             continue; // A recovery that has served has ended its ancestors.
         }
@@ -174,5 +176,27 @@ pub(crate) fn can_be_forced<'a>(nodes: impl Iterator<Item = &'a Status>) -> Resu
         (false, _) => Err(AllBlank::AndAbsent),
         (true, true) => Err(AllBlank::WithCopy),
         (true, false) => Ok(()),
+    }
+}
+
+#[test]
+fn an_ancestor_that_only_one_node_names_counts_wherever_that_node_comes() {
+    use crate::{Ancestor, BootId, Lineage, Position};
+    let (own, distant, epoch) = (LineageId(3), LineageId(2), Epoch::default());
+    let seats = [own, own, own, own, distant].map(|lineage| Seat {
+        signed: Vec::from([(BootId(1), epoch)]),
+        rolls: Vec::from([Roll { lineage, origin: Origin::Commit(epoch), signatures: Vec::new() }]),
+    });
+    let lineage = Lineage { id: own, ..Lineage::default() };
+    let status = Status { lineage, last_position: Position { epoch, index: 1 }, ..Status::default() };
+    let find = |statuses: [Status; NODES]| {
+        let nodes: Vec<_> = all_nodes().zip(&statuses).collect();
+        find_quorum(&nodes, &Processes::default(), |node| Some(&seats[node.index()]))
+    };
+    assert_eq!(find([status; NODES]), Err(NoQuorum::Replaced([NodeId(4)].into_iter().collect())));
+    for place in 0..NODES {
+        let mut statuses = [status; NODES];
+        statuses[place].lineage = lineage.naming(Ancestor { id: distant, kept: Position::default() });
+        assert_eq!(find(statuses), Ok(Quorum::AllFive));
     }
 }

@@ -145,8 +145,8 @@ impl Replica {
                 Timer::Tick => {
                     let hurry = buggify!(io.host, "tick.early");
                     io.set_timer(Timer::Tick, if hurry { TICK / 4 } else { TICK });
-                    let waited = gateway.longest_wait(io.host.now());
-                    protocol.tick(io, waited.unwrap_or_default());
+                    let waited = gateway.longest_delay(io.host.now());
+                    protocol.tick(io, waited);
                     protocol.mend(io)?;
                     protocol.check_manifest()?;
                     gateway.tick(io, protocol);

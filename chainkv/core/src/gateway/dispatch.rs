@@ -85,12 +85,17 @@ impl Gateway {
 
     /// Whether a command has waited longer than a slow node's round trip.
     pub(crate) fn are_clients_waiting(&self, now: Instant) -> bool {
+        self.longest_delay(now) > Span::millis(2 * self.settings.slow_ms)
+    }
+
+    /// How long the oldest command has waited, for a lane or for its answer.
+    pub(crate) fn longest_delay(&self, now: Instant) -> Span {
         let fresh = now + Span::millis(self.settings.request_timeout_ms);
-        self.paths.iter().any(|lanes| {
-            let sent = lanes.in_flight.iter().flatten().map(|it| it.deadline);
-            let mut deadlines = sent.chain(lanes.queue.front().map(|it| it.deadline));
-            deadlines.any(|it| it + Span::millis(2 * self.settings.slow_ms) < fresh)
-        })
+        let deadlines = self.paths.iter().flat_map(|lanes| {
+            let sent = lanes.in_flight.iter().flatten().map(|request| request.deadline);
+            sent.chain(lanes.queue.front().map(|command| command.deadline))
+        });
+        deadlines.min().map_or(Span::ZERO, |earliest| fresh.since(earliest))
     }
 
     /// Whether a request has been sent since the last call.

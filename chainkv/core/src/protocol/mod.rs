@@ -235,7 +235,7 @@ impl Protocol {
         io.send(borrower, answer);
     }
 
-    /// The gateway's oldest request has `waited` so long.
+    /// The gateway's oldest command has `waited` so long.
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, waited: Span) {
         let now = io.host.now();
         self.ticks += 1;

@@ -12,7 +12,9 @@ use reprise_host::{Instant, NodeId, Span, sometimes};
 impl Protocol {
     /// A message has come from a peer, of whatever lineage.
     pub(crate) fn note_message(&mut self, from: NodeId, message: &Message) {
-        self.health.losses.received(from, message.traffic());
+        if let Some(traffic) = message.traffic() {
+            self.health.losses.received(from, traffic);
+        }
         let known = self.health.peers.latest(from).map(|(status, _)| status.boot);
         // A process that has taken another's place must not answer for it.
         if !matches!(message, Message::Ping { boot, .. } | Message::Pong { boot, .. } if Some(*boot) != known)

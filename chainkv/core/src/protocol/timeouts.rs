@@ -82,8 +82,8 @@ pub(super) const PROPOSAL_TIMEOUT: Span = Span::secs(2);
 /// quorum or its log, or by a node that has yet to confirm. It is lengthened by what the disks need.
 pub(super) const PATIENCE: Span = Span::millis(500);
 
-/// A chain gets this long to settle before it is changed merely to grow.
-pub(super) const SETTLING: Span = Span::secs(1);
+/// A chain serves for this long, from the first tick that finds it serving, before it is changed merely to grow.
+pub(super) const SETTLING: Span = Span::millis(750);
 
 /// How long an operator's order to recover stands if no chain comes of it.
 pub(super) const FORCE_STANDS: Span = Span::secs(10);

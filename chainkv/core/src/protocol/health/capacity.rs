@@ -30,7 +30,7 @@ const THIN: u32 = 1_500_000;
 const THINNEST: u32 = THIN / 3;
 
 /// A link that has failed may take a few bytes a second too, as it is tried again.
-const MOVING: u32 = 16 << 10;
+pub(super) const MOVING: u32 = 16 << 10;
 
 /// Each step of a probe is this many times as long as the one before.
 const GROWTH: u32 = 4;
@@ -224,19 +224,18 @@ impl Capacity {
         }
     }
 
-    /// Whether data is on its way over this link of a thin network, where that can take seconds.
-    pub(super) fn is_crossing(
+    /// The links with a backlog that may take them seconds, and what each carries apart from padding.
+    pub(super) fn crawling_links(
         &self,
         me: NodeId,
-        (from, to): (NodeId, NodeId),
         peers: &Peers,
         now: Instant,
-    ) -> bool {
-        let peer =
-            peers.heard(now).find(|it| it.0 == from).map(|(_, it)| (it.busy_links, it.rates));
-        let sender = if from == me { Some((peers.busy_links, self.own)) } else { peer };
-        sender.is_some_and(|(busy, it)| busy.contains(to) && it.carried[to.index()] >= MOVING)
-            && self.allowance(me, peers, now) > Span::ZERO
+    ) -> impl Iterator<Item = (NodeId, NodeId, u32)> {
+        let heard = peers.heard(now).map(|(node, peer)| (node, peer.busy_links, peer.rates));
+        let links = heard.chain([(me, peers.busy_links, self.own)]).flat_map(|(from, busy, rates)| {
+            busy.iter().map(move |to| (from, to, rates.carried[to.index()]))
+        });
+        links.filter(|&(.., rate)| rate < THIN)
     }
 
     fn all_rates(&self, me: NodeId, peers: &Peers, now: Instant) -> [Option<Rates>; NODES] {

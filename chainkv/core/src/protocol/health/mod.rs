@@ -23,16 +23,19 @@ pub(super) use capacity::TIMES_WIDER;
 pub(super) use lookout::{Missed, is_in_doubt};
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{LATENESS_MEMORY, OUTAGE_MIN, PROBATION, START_STALL_MIN, STOP_MIN, TICK};
+use super::timeouts::{LATENESS_MEMORY, OUTAGE_MIN, PROBATION, RETRANSMISSION, START_STALL_MIN, STOP_MIN, TICK};
 use crate::chain::{MAJORITY, NodeSet};
 use crate::{Chain, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
-use capacity::Capacity;
+use capacity::{Capacity, MOVING};
 use distrust::Distrust;
 use lookout::Lookout;
 use losses::Losses;
 use meters::{EventMeter, Stopwatch, SyncMeter};
 use reprise_host::{Instant, NodeId, Span};
+
+/// A link that carries fewer bytes a second than this is slow for some other reason than its load.
+const TRICKLE: u32 = 4 << 10;
 
 /// A member's assessment of its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,7 +142,7 @@ struct Watched {
     since: Instant,
     /// When it was last seen to commit, or to have a good reason not to.
     progress_at: Instant,
-    has_served: bool,
+    serves_since: Option<Instant>,
     /// How many other members held the oldest uncommitted entry at the last tick.
     holders: usize,
     /// For how long the tail's round of renewals has been open, though all members are up.
@@ -206,7 +209,7 @@ impl Health {
             chain,
             since: now,
             progress_at: now,
-            has_served: false,
+            serves_since: None,
             holders: 0,
             unrenewed_for: Span::ZERO,
             uncommitted_for: Span::ZERO,
@@ -220,9 +223,10 @@ impl Health {
         self.has_stopped = false;
     }
 
-    /// How long this node has been in its chain.
-    pub(super) fn member_for(&self, now: Instant) -> Span {
-        self.watched.as_ref().map_or(Span::ZERO, |watched| now.since(watched.since))
+    /// How long this node has seen its chain serve.
+    pub(super) fn served_for(&self, now: Instant) -> Span {
+        let since = self.watched.as_ref().and_then(|watched| watched.serves_since);
+        since.map_or(Span::ZERO, |since| now.since(since))
     }
 
     pub(super) fn ticked_at(&self) -> Instant {
@@ -262,6 +266,11 @@ impl Health {
     fn tick_capacity(&mut self, now: Instant) {
         let members = self.watched.iter().flat_map(|it| it.chain.nodes()).collect();
         let is_suspect = self.score > Span::ZERO;
+        if self.is_racing {
+            // The kernel holds the first few kilobytes, so a very narrow link fills with no backlog.
+            let (queueing, (full, carried)) = (self.race(now).queueing_links(), &mut self.sample.link_usage);
+            queueing.iter().filter(|to| carried[to.index()] >= TRICKLE).for_each(|to| full.insert(to));
+        }
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
     }
 
@@ -302,7 +311,8 @@ impl Health {
             self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
         let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
         let hops = || chain.nodes().zip(chain.nodes().skip(1));
-        let has_reason = has_reason || hops().any(|(from, to)| self.is_crossing(from, to, now));
+        let has_reason = has_reason
+            || hops().any(|(from, to)| self.is_crossing(from, to, now) || self.may_share_a_queue(from, to, now));
         let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
         let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
         let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));
@@ -313,12 +323,22 @@ impl Health {
         if has_committed || has_reason || is_on_its_way {
             watched.progress_at = now;
         }
-        watched.has_served = sample.is_serving;
+        watched.serves_since = watched.serves_since.or(sample.is_serving.then_some(now));
     }
 
     /// Whether data is on its way over this link of a thin network.
     pub(super) fn is_crossing(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
-        self.capacity.is_crossing(self.me, (from, to), &self.peers, now)
+        let mut crawling = self.capacity.crawling_links(self.me, &self.peers, now);
+        crawling.any(|(sender, receiver, rate)| (sender, receiver) == (from, to) && rate >= MOVING)
+    }
+
+    /// Whether messages that have left may be waiting behind what one end exchanges with another node.
+    /// They may as well be lost, so this excuses only so long a stop.
+    fn may_share_a_queue(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
+        let mut crawling = self.capacity.crawling_links(self.me, &self.peers, now);
+        crawling.any(|(sender, receiver, _)| (sender == from) != (receiver == to))
+            && !self.is_crossing(from, to, now)
+            && self.watched.as_ref().is_none_or(|watched| watched.uncommitted_for < RETRANSMISSION)
     }
 
     fn has_chain_stopped(&self, now: Instant) -> bool {
@@ -371,7 +391,7 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at, has_served, unrenewed_for, .. } =
+        let Watched { chain, since, progress_at, serves_since, unrenewed_for, .. } =
             self.watched.as_ref()?;
         let silence = self.peers.silence;
         let mut slow = self.slow.map(|cause| (self.me, cause));
@@ -395,7 +415,7 @@ impl Health {
             slow = slow.or(status.slow.map(|cause| (other.node, cause)));
         }
         let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
-        let stall = if *has_served { stall } else { stall.max(START_STALL_MIN) };
+        let stall = if serves_since.is_some() { stall } else { stall.max(START_STALL_MIN) };
         let is_member = |node| chain.nodes().any(|member| member == node);
         Some(match slow {
             Some((node, cause)) if self.can_do_without(node, now) => {

@@ -144,8 +144,19 @@ impl Race {
         self.is_left_out(|link| exceeds(round_trip_max, self.losses_max() / divisor, link))
     }
 
+    /// The peers to which this node's messages take so much longer than is usual that they may be in a queue.
+    pub(super) fn queueing_links(&self) -> NodeSet {
+        let limit = self.limit(1, self.usual_round_trip());
+        let slower = links_of(self.me).filter(|&link| self.round_trip(link) > Some(limit));
+        slower.map(|(_, peer)| peer).collect()
+    }
+
+    fn usual_round_trip(&self) -> Span {
+        usual_of_links(|link| self.round_trip(link)).unwrap_or_default()
+    }
+
     fn round_trip_max(&self) -> Span {
-        self.limit(3, usual_of_links(|link| self.round_trip(link)).unwrap_or_default())
+        self.limit(3, self.usual_round_trip())
     }
 
     fn losses_max(&self) -> u64 {

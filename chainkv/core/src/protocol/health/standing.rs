@@ -18,6 +18,8 @@ impl Health {
             None => self.score.saturating_sub(elapsed),
             // On probation, being slow a third of the time is enough to stay out.
             Some(_) if self.slow.is_some() => self.score + elapsed * 2,
+            // A link that keeps anything from committing is not given as long to recover.
+            Some(Slowness::Link) if self.has_chain_stopped(now) => self.score + elapsed * 2,
             Some(_) => self.score + elapsed,
         };
         self.score = score;

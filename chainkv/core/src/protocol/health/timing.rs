@@ -3,6 +3,7 @@
 use super::Health;
 use super::meters::Stopwatch;
 use super::race::{Race, SLOW_OVER_EVENT, millis};
+use crate::chain::all_nodes;
 use crate::message::Traffic;
 use crate::protocol::timeouts::{LATENESS_MEMORY, TICK};
 use crate::{Delays, NODES, Slowness};
@@ -86,8 +87,15 @@ impl Health {
 
     /// This node's own times.
     pub(in crate::protocol) fn delays(&self, now: Instant) -> Delays {
-        let [heartbeats, probes, chain] =
-            [Traffic::Heartbeats, Traffic::Probes, Traffic::Chain].map(|kind| self.losses.of(kind));
+        let lost = |kind| {
+            let mut counts = self.losses.of(kind);
+            let lossy = all_nodes().zip(&mut counts).filter(|(_, count)| **count > 0);
+            let queued = lossy.filter(|&(peer, _)| self.may_share_a_queue(peer, self.me, now));
+            queued.for_each(|(_, count)| *count = 0);
+            counts
+        };
+        let heartbeats = self.losses.of(Traffic::Heartbeats);
+        let [probes, chain, requests] = [Traffic::Probes, Traffic::Chain, Traffic::Requests].map(lost);
         // Only some links carry the chain's messages, so their losses count only while they do harm.
         let chain = if self.is_chain_late { chain } else { [0; NODES] };
         // A probe that outlasts its race has nothing to be compared with.
@@ -107,7 +115,7 @@ impl Health {
             losses: core::array::from_fn(|peer| {
                 heartbeats[peer].max(probes[peer]).max(chain[peer])
             }),
-            lost_requests: self.losses.of(Traffic::Requests),
+            lost_requests: requests,
         }
     }
 

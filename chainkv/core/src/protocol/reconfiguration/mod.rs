@@ -263,12 +263,14 @@ impl Protocol {
         }
     }
 
-    /// All members find together that one is lost. The first of the rest then proposes at once, and the
-    /// others only if it has not.
+    /// All members find together that one is lost or slow. The first of the rest has the longest log, so it
+    /// proposes at once, and the others only if it has not.
     fn first_survivor(&self) -> Option<NodeId> {
-        let chain = &self.membership.as_ref()?.chain;
-        let is_lost = |node: &NodeId| self.health.peers.lost.contains(*node);
-        chain.nodes().find(is_lost).and(chain.nodes().find(|node| !is_lost(node)))
+        let (chain, peers) = (&self.membership.as_ref()?.chain, &self.health.peers);
+        let has_failed = |&node: &NodeId| {
+            peers.lost.contains(node) || peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
+        };
+        chain.nodes().find(has_failed).and(chain.nodes().find(|node| !has_failed(node)))
     }
 
     pub(crate) fn proposer_timer(&mut self, io: &mut Io<'_>) {
@@ -335,7 +337,7 @@ impl Protocol {
     /// A node that the head should add to the chain.
     fn joiner(&self, now: Instant) -> Option<NodeId> {
         let head = self.membership.as_ref().filter(|member| member.upstream.is_none())?;
-        if !head.has_started_by(self.store.committed()) || self.health.member_for(now) < SETTLING {
+        if self.health.served_for(now) < SETTLING {
             return None;
         }
         let length = head.chain.members.len();
@@ -383,9 +385,7 @@ impl Protocol {
         }
         let reach = self.store.log.last().index + self.settings.join_lag_entries;
         // The quorum will do without a slow node, and so without its log.
-        let mut needed = self.health.peers.reachable(now).filter(|&(node, peer)| {
-            peer.slow.is_none() || !self.health.can_do_without(node, now)
-        });
+        let mut needed = self.health.peers.reachable(now).filter(|(_, peer)| peer.slow.is_none());
         self.catch_up.is_caught_up(&self.store, &self.health, now)
             || needed.all(|(_, peer)| peer.last_position.index <= reach)
     }
