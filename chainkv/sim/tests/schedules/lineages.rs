@@ -426,8 +426,8 @@ fn disks_that_were_copying_a_snapshot_follow_the_intact_replica_in_place() {
         lab.until(|lab| lab.field(machine, "rebuild_bytes").parse::<u64>().unwrap() > 1_000);
         old_disks.push(lab.disk(machine));
         lab.await_chain(&ALL);
-        // Until they hear that it has joined, its peers keep a log from which the next node could copy.
-        lab.wait(Span::secs(1));
+        // For ten seconds its lender may keep a log from which the next node could copy.
+        lab.wait(Span::secs(11));
     }
     recover_from_one_disk(&mut lab);
     lab.set(0, "key", "late");

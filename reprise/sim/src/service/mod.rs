@@ -19,7 +19,7 @@ use causes::Cause;
 use lapses::{Demand, Lapse};
 use phases::Phase;
 use reprise_plan::{
-    Action, Fault, FaultKind, LuckChange, Plan, Seed, Span, Target, Violation, Window,
+    Action, Fault, FaultKind, LuckChange, NodeId, Plan, Seed, Span, Target, Violation, Window,
 };
 use std::collections::BTreeSet;
 
@@ -168,6 +168,13 @@ impl Case<'_> {
                 let faulty = Target::Nodes(episode.faulty().iter().collect());
                 let death = Fault::timed(from, until - from, faulty, Action::Crash);
                 twin.faults = others.chain([death]).collect();
+                // A load that keeps to one node must not die with it, or the twin would have less to do.
+                let is_dead = |node: &NodeId| episode.faulty().contains(*node);
+                let survivor = (0..).map(NodeId).find(|node| !is_dead(node));
+                let shapes = twin.workload.bursts.iter_mut().filter_map(|burst| burst.shape.as_mut());
+                for shape in shapes.filter(|shape| shape.node.as_ref().is_some_and(is_dead)) {
+                    shape.node = survivor;
+                }
             }
             Twin::NoLoad => {
                 let whole = vec![Window { from: Span::ZERO, until }];
