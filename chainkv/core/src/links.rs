@@ -144,7 +144,8 @@ impl Links {
         let total: u64 = self.0.iter().map(|link| link.carried.bytes()).sum();
         let may_set_pace = work_is_late && total < NARROW;
         let is_full = |to: &NodeId| {
-            (self.0[to.index()].backlogs << 2).count_ones() >= if may_set_pace { 1 } else { FULL_TICKS }
+            (self.0[to.index()].backlogs << 2).count_ones()
+                >= if may_set_pace { 1 } else { FULL_TICKS }
         };
         let carried = self.0.each_ref().map(|it| it.carried.bytes().try_into().unwrap_or(u32::MAX));
         (all_nodes().filter(is_full).collect(), carried)

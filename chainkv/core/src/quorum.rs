@@ -188,7 +188,8 @@ fn an_ancestor_that_only_one_node_names_counts_wherever_that_node_comes() {
         rolls: Vec::from([Roll { lineage, origin: Origin::Commit(epoch), signatures: Vec::new() }]),
     });
     let lineage = Lineage { id: own, ..Lineage::default() };
-    let status = Status { lineage, last_position: Position { epoch, index: 1 }, ..Status::default() };
+    let status =
+        Status { lineage, last_position: Position { epoch, index: 1 }, ..Status::default() };
     let find = |statuses: [Status; NODES]| {
         let nodes: Vec<_> = all_nodes().zip(&statuses).collect();
         find_quorum(&nodes, &Processes::default(), |node| Some(&seats[node.index()]))
@@ -196,7 +197,8 @@ fn an_ancestor_that_only_one_node_names_counts_wherever_that_node_comes() {
     assert_eq!(find([status; NODES]), Err(NoQuorum::Replaced([NodeId(4)].into_iter().collect())));
     for place in 0..NODES {
         let mut statuses = [status; NODES];
-        statuses[place].lineage = lineage.naming(Ancestor { id: distant, kept: Position::default() });
+        statuses[place].lineage =
+            lineage.naming(Ancestor { id: distant, kept: Position::default() });
         assert_eq!(find(statuses), Ok(Quorum::AllFive));
     }
 }

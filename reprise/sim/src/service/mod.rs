@@ -171,7 +171,8 @@ impl Case<'_> {
                 // A load that keeps to one node must not die with it, or the twin would have less to do.
                 let is_dead = |node: &NodeId| episode.faulty().contains(*node);
                 let survivor = (0..).map(NodeId).find(|node| !is_dead(node));
-                let shapes = twin.workload.bursts.iter_mut().filter_map(|burst| burst.shape.as_mut());
+                let shapes =
+                    twin.workload.bursts.iter_mut().filter_map(|burst| burst.shape.as_mut());
                 for shape in shapes.filter(|shape| shape.node.as_ref().is_some_and(is_dead)) {
                     shape.node = survivor;
                 }

@@ -232,9 +232,10 @@ impl Capacity {
         now: Instant,
     ) -> impl Iterator<Item = (NodeId, NodeId, u32)> {
         let heard = peers.heard(now).map(|(node, peer)| (node, peer.busy_links, peer.rates));
-        let links = heard.chain([(me, peers.busy_links, self.own)]).flat_map(|(from, busy, rates)| {
-            busy.iter().map(move |to| (from, to, rates.carried[to.index()]))
-        });
+        let links =
+            heard.chain([(me, peers.busy_links, self.own)]).flat_map(|(from, busy, rates)| {
+                busy.iter().map(move |to| (from, to, rates.carried[to.index()]))
+            });
         links.filter(|&(.., rate)| rate < THIN)
     }
 

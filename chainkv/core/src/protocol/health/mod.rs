@@ -23,7 +23,9 @@ pub(super) use capacity::TIMES_WIDER;
 pub(super) use lookout::{Missed, is_in_doubt};
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{LATENESS_MEMORY, OUTAGE_MIN, PROBATION, RETRANSMISSION, START_STALL_MIN, STOP_MIN, TICK};
+use super::timeouts::{
+    LATENESS_MEMORY, OUTAGE_MIN, PROBATION, RETRANSMISSION, START_STALL_MIN, STOP_MIN, TICK,
+};
 use crate::chain::{MAJORITY, NodeSet};
 use crate::{Chain, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
@@ -268,8 +270,12 @@ impl Health {
         let is_suspect = self.score > Span::ZERO;
         if self.is_racing {
             // The kernel holds the first few kilobytes, so a very narrow link fills with no backlog.
-            let (queueing, (full, carried)) = (self.race(now).queueing_links(), &mut self.sample.link_usage);
-            queueing.iter().filter(|to| carried[to.index()] >= TRICKLE).for_each(|to| full.insert(to));
+            let (queueing, (full, carried)) =
+                (self.race(now).queueing_links(), &mut self.sample.link_usage);
+            queueing
+                .iter()
+                .filter(|to| carried[to.index()] >= TRICKLE)
+                .for_each(|to| full.insert(to));
         }
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
     }
@@ -277,7 +283,8 @@ impl Health {
     /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
     fn watch_lateness(&mut self, before: &Sample, elapsed: Span, now: Instant) {
         let limit = self.outage_limit();
-        let is_congested = self.watched.as_ref().is_some_and(|it| self.is_congested(&it.chain, now));
+        let is_congested =
+            self.watched.as_ref().is_some_and(|it| self.is_congested(&it.chain, now));
         if let Some(watched) = &mut self.watched {
             // A member that is silent, or deaf, may answer as soon as it is back.
             let reachable: NodeSet = self.peers.reachable(now).map(|(node, _)| node).collect();
@@ -290,8 +297,11 @@ impl Health {
             let stands_still = !before.is_idle
                 && before.last > before.committed
                 && self.sample.committed == before.committed;
-            watched.uncommitted_for =
-                if stands_still && !is_congested { watched.uncommitted_for + elapsed } else { Span::ZERO };
+            watched.uncommitted_for = if stands_still && !is_congested {
+                watched.uncommitted_for + elapsed
+            } else {
+                Span::ZERO
+            };
             if stands_still || watched.unrenewed_for >= limit / 2 {
                 self.late_at = Some(now);
             }
@@ -312,7 +322,9 @@ impl Health {
         let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
         let hops = || chain.nodes().zip(chain.nodes().skip(1));
         let has_reason = has_reason
-            || hops().any(|(from, to)| self.is_crossing(from, to, now) || self.may_share_a_queue(from, to, now));
+            || hops().any(|(from, to)| {
+                self.is_crossing(from, to, now) || self.may_share_a_queue(from, to, now)
+            });
         let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
         let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
         let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));

@@ -95,7 +95,8 @@ impl Health {
             counts
         };
         let heartbeats = self.losses.of(Traffic::Heartbeats);
-        let [probes, chain, requests] = [Traffic::Probes, Traffic::Chain, Traffic::Requests].map(lost);
+        let [probes, chain, requests] =
+            [Traffic::Probes, Traffic::Chain, Traffic::Requests].map(lost);
         // Only some links carry the chain's messages, so their losses count only while they do harm.
         let chain = if self.is_chain_late { chain } else { [0; NODES] };
         // A probe that outlasts its race has nothing to be compared with.

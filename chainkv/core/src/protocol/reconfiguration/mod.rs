@@ -268,7 +268,8 @@ impl Protocol {
     fn first_survivor(&self) -> Option<NodeId> {
         let (chain, peers) = (&self.membership.as_ref()?.chain, &self.health.peers);
         let has_failed = |&node: &NodeId| {
-            peers.lost.contains(node) || peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
+            peers.lost.contains(node)
+                || peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
         };
         chain.nodes().find(has_failed).and(chain.nodes().find(|node| !has_failed(node)))
     }
