@@ -17,7 +17,11 @@ pub(super) struct CopyRate {
 
 impl CopyRate {
     pub(super) fn copied(&mut self, bytes: u64, now: Instant) {
-        let (began, sum) = self.period.get_or_insert((now, 0));
+        let Some((began, sum)) = &mut self.period else {
+            // These bytes were on their way before the period began.
+            self.period = Some((now, 0));
+            return;
+        };
         *sum = sum.saturating_add(bytes);
         let took = now.since(*began);
         if took >= COPY_RATE_PERIOD {

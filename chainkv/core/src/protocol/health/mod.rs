@@ -144,6 +144,8 @@ struct Watched {
     since: Instant,
     /// When it was last seen to commit, or to have a good reason not to.
     progress_at: Instant,
+    /// The longest that its disks and links may have needed since. It stands when they become quick again.
+    answer_time: Span,
     serves_since: Option<Instant>,
     /// How many other members held the oldest uncommitted entry at the last tick.
     holders: usize,
@@ -211,6 +213,7 @@ impl Health {
             chain,
             since: now,
             progress_at: now,
+            answer_time: Span::ZERO,
             serves_since: None,
             holders: 0,
             unrenewed_for: Span::ZERO,
@@ -328,7 +331,10 @@ impl Health {
         let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
         let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
         let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));
+        let is_member = |node| chain.nodes().any(|member| member == node);
+        let answer_time = (!has_committed && !has_reason).then(|| self.answer_time(now, is_member));
         let watched = self.watched.as_mut().expect("checked above");
+        watched.answer_time = answer_time.map_or(Span::ZERO, |time| time.max(watched.answer_time));
         // On narrow links a long entry takes a while over each of them.
         let is_on_its_way =
             holders > core::mem::replace(&mut watched.holders, holders) && is_loaded;
@@ -403,7 +409,7 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at, serves_since, unrenewed_for, .. } =
+        let Watched { chain, since, progress_at, answer_time, serves_since, unrenewed_for, .. } =
             self.watched.as_ref()?;
         let silence = self.peers.silence;
         let mut slow = self.slow.map(|cause| (self.me, cause));
@@ -442,7 +448,7 @@ impl Health {
                 )
             }
             _ if self.is_congested(chain, now) => Verdict::Overloaded,
-            _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {
+            _ if waited >= stall + *answer_time && waited >= stall + self.answer_time(now, is_member) => {
                 Verdict::Stalled
             }
             _ if *unrenewed_for >= self.outage_limit()
