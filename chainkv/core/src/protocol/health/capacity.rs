@@ -191,11 +191,17 @@ impl Capacity {
         *self.step.insert(Step { number: self.steps_taken, ..step })
     }
 
-    /// Whether three other nodes have proved that a chain without this one would be far faster. Of
-    /// the two ends of a single narrow link, a member of the `last` chain stays.
-    pub(super) fn is_narrow(&self, me: NodeId, last: NodeSet, peers: &Peers, now: Instant) -> bool {
+    /// The nodes without which three others have proved that a chain would be far faster. Of the two ends
+    /// of a single narrow link, a member of the `last` chain stays.
+    pub(super) fn narrow_nodes(
+        &self,
+        me: NodeId,
+        last: NodeSet,
+        peers: &Peers,
+        now: Instant,
+    ) -> NodeSet {
         if self.own.limit == 0 {
-            return false;
+            return NodeSet::default();
         }
         let mut rates = self.all_rates(me, peers, now);
         for (node, _) in peers.heard(now).filter(|(_, peer)| peer.slow.is_some()) {
@@ -207,10 +213,16 @@ impl Capacity {
                     .is_some_and(|it| it.proven[to.index()] >= self.own.limit * times)
             })
         };
-        best_chain(all_nodes().collect(), last, |(one, other)| carries(one, other, TIMES_WIDER))
-            .is_some_and(|best| {
-                !best.contains(me) && best.iter().any(|node| !carries(me, node, TIMES_RECOVERED))
+        let best = best_chain(all_nodes().collect(), last, |(one, other)| {
+            carries(one, other, TIMES_WIDER)
+        });
+        let is_narrow = |&node: &NodeId| {
+            best.is_some_and(|best| {
+                !best.contains(node)
+                    && best.iter().any(|other| !carries(node, other, TIMES_RECOVERED))
             })
+        };
+        all_nodes().filter(is_narrow).collect()
     }
 
     /// How long load may make TCP pause, judging by the widest link. It is zero unless the network

@@ -26,7 +26,7 @@ pub(super) use peers::{Peers, are_linked};
 use super::timeouts::{
     LATENESS_MEMORY, OUTAGE_MIN, PROBATION, RETRANSMISSION, START_STALL_MIN, STOP_MIN, TICK,
 };
-use crate::chain::{MAJORITY, NodeSet};
+use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::{Chain, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
 use capacity::{Capacity, MOVING};
@@ -102,6 +102,8 @@ pub(super) struct Health {
     pub(super) peers: Peers,
     pub(super) distrust: Distrust,
     pub(super) capacity: Capacity,
+    /// Whom that found narrow at the last tick.
+    narrow: NodeSet,
     pub(super) lookout: Lookout,
     pub(super) losses: Losses,
     pub(super) syncs: SyncMeter,
@@ -163,6 +165,7 @@ impl Health {
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             distrust: Distrust::default(),
             capacity: Capacity::default(),
+            narrow: NodeSet::default(),
             lookout: Lookout::default(),
             losses: Losses::default(),
             syncs: SyncMeter::default(),
@@ -269,7 +272,11 @@ impl Health {
     }
 
     fn tick_capacity(&mut self, now: Instant) {
-        let members = self.watched.iter().flat_map(|it| it.chain.nodes()).collect();
+        let members = match &self.watched {
+            Some(watched) => watched.chain.nodes().collect(),
+            // Writes are slowed for a node that is catching up, so its links can set the pace too.
+            None => all_nodes().filter(|_| self.is_racing).collect(),
+        };
         let is_suspect = self.score > Span::ZERO;
         if self.is_racing {
             // The kernel holds the first few kilobytes, so a very narrow link fills with no backlog.
@@ -281,6 +288,7 @@ impl Health {
                 .for_each(|to| full.insert(to));
         }
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
+        self.narrow = self.capacity.narrow_nodes(self.me, self.sample.last_chain, &self.peers, now);
     }
 
     /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
@@ -448,7 +456,9 @@ impl Health {
                 )
             }
             _ if self.is_congested(chain, now) => Verdict::Overloaded,
-            _ if waited >= stall + *answer_time && waited >= stall + self.answer_time(now, is_member) => {
+            _ if waited >= stall + *answer_time
+                && waited >= stall + self.answer_time(now, is_member) =>
+            {
                 Verdict::Stalled
             }
             _ if *unrenewed_for >= self.outage_limit()

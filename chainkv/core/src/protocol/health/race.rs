@@ -27,8 +27,9 @@ pub(super) struct Race {
     slow: Span,
     /// The times of each node that is heard, and whom that node hears.
     entrants: [Option<(Delays, NodeSet)>; NODES],
-    /// This node, and the others that do not call themselves slow.
+    /// This node and the others that do not call themselves slow, apart from the narrow ones.
     fit: NodeSet,
+    narrow: NodeSet,
     last_chain: NodeSet,
 }
 
@@ -36,12 +37,12 @@ impl Race {
     pub(super) fn new(
         (me, own): (NodeId, Delays),
         peers: &Peers,
-        last_chain: NodeSet,
+        (last_chain, narrow): (NodeSet, NodeSet),
         slow: Span,
         now: Instant,
     ) -> Race {
         let mut race =
-            Race { me, slow, entrants: [None; NODES], fit: NodeSet::default(), last_chain };
+            Race { me, slow, entrants: [None; NODES], fit: NodeSet::default(), narrow, last_chain };
         let mut hears = NodeSet::default();
         for (node, peer) in peers.heard(now) {
             race.entrants[node.index()] = Some((peer.delays, peer.hears));
@@ -51,7 +52,7 @@ impl Race {
             }
         }
         race.entrants[me.index()] = Some((own, hears));
-        race.fit.insert(me);
+        race.fit = race.fit.iter().chain([me]).filter(|&node| !narrow.contains(node)).collect();
         race
     }
 
@@ -77,7 +78,8 @@ impl Race {
         } else if exceeds(millis(own.job_ms), self.limit(4, usual_job)) {
             Some(Slowness::Checkpoint)
         } else {
-            (self.is_kept_out_by_a_link(divisor) || self.loses_requests()).then_some(Slowness::Link)
+            let has_bad_link = self.is_kept_out_by_a_link(divisor) || self.loses_requests();
+            (has_bad_link || self.narrow.contains(self.me)).then_some(Slowness::Link)
         }
     }
 

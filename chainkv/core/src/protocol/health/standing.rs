@@ -54,9 +54,7 @@ impl Health {
     /// to half of the limit, so that one right at the limit does not go in and out.
     pub(super) fn slowness_now(&self, now: Instant) -> Option<Slowness> {
         let divisor = if self.slow.is_some() { 2 } else { 1 };
-        let is_narrow =
-            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now);
-        self.race(now).lost_at(divisor).or_else(|| is_narrow().then_some(Slowness::Link))
+        self.race(now).lost_at(divisor)
     }
 
     /// A chain that is in trouble cannot wait for the race to end. A proposer becomes the head, so a node

@@ -82,7 +82,8 @@ impl Health {
 
     pub(super) fn race(&self, now: Instant) -> Race {
         let slow = Span::millis(self.settings.slow_ms);
-        Race::new((self.me, self.delays(now)), &self.peers, self.sample.last_chain, slow, now)
+        let sets = (self.sample.last_chain, self.narrow);
+        Race::new((self.me, self.delays(now)), &self.peers, sets, slow, now)
     }
 
     /// This node's own times.

@@ -7,7 +7,8 @@
 use super::Reason;
 use super::proposer::{Phase, Proposal};
 use super::selection::{Report, is_in, is_ready, member};
-use crate::chain::MAJORITY;
+use crate::Status;
+use crate::chain::{MAJORITY, NodeSet};
 use crate::io::{Io, warning};
 use crate::protocol::Protocol;
 use crate::protocol::health::{EvictionReason, Verdict};
@@ -24,6 +25,11 @@ impl Protocol {
         }
         let allowed = PATIENCE + self.health.answer_time(now, |_| true);
         let mut waited = now.since(proposal.waiting_since);
+        if let Some(slow) = self.awaited_in_vain(proposal) {
+            sometimes!(io.host, "proposal.goes_on_without_slow_node");
+            self.reconfiguration.proposal = None;
+            return self.propose(io, Reason::Unconfirmed(slow));
+        }
         if let Phase::Confirming { waiting_for, .. } = proposal.phase {
             let (late, prompt): (Vec<Report>, Vec<Report>) =
                 proposal.reports.iter().partition(|&&(node, _)| waiting_for.contains(node));
@@ -51,6 +57,27 @@ impl Protocol {
             self.health.doubt_own_links();
             self.heartbeat(io);
         }
+    }
+
+    /// A node that has found itself slow since it reported, and holds up a quorum that could do without it.
+    fn awaited_in_vain(&self, proposal: &Proposal) -> Option<NodeId> {
+        let is_slow =
+            |node| self.health.peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some());
+        let is_awaited = |node| proposal.source() == Some(node) || proposal.awaits(node);
+        let (slow, rest): (Vec<Report>, Vec<Report>) =
+            proposal.reports.iter().partition(|(node, status)| {
+                status.slow.is_none() && is_slow(*node) && is_awaited(*node)
+            });
+        slow.first().map(|&(node, _)| node).filter(|_| self.are_enough(proposal, &rest))
+    }
+
+    /// The nodes whose reports are worth waiting for. A slow one would only be left out again.
+    pub(super) fn stragglers(&self, proposal: &Proposal, now: Instant) -> NodeSet {
+        let is_wanted =
+            |peer: &Status| peer.slow.is_none() || !self.are_enough(proposal, &proposal.reports);
+        let missing =
+            self.health.peers.reachable(now).filter(|&(node, _)| !proposal.has_report(node));
+        missing.filter(|(_, peer)| is_wanted(peer)).map(|(node, _)| node).collect()
     }
 
     /// The node with the best log would be every proposer's source, so it too pays if no copy came.

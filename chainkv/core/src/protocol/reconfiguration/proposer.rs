@@ -102,7 +102,7 @@ impl Proposal {
         find_quorum(&nodes, processes, |node| self.seats[node.index()].as_ref())
     }
 
-    fn has_report(&self, node: NodeId) -> bool {
+    pub(super) fn has_report(&self, node: NodeId) -> bool {
         self.reports.iter().any(|&(reporter, _)| reporter == node)
     }
 
@@ -275,8 +275,7 @@ impl Protocol {
 
     fn freeze_quorum(&mut self, io: &mut Io<'_>, now: Instant) {
         let Some(proposal) = &self.reconfiguration.proposal else { return };
-        let reachable = self.health.peers.reachable(now).map(|(node, _)| node);
-        let stragglers: NodeSet = reachable.filter(|&node| !proposal.has_report(node)).collect();
+        let stragglers = self.stragglers(proposal, now);
         let grace = GRACE + self.health.answer_time(now, |node| stragglers.contains(node));
         let Some(proposal) = &mut self.reconfiguration.proposal else { return };
         if !matches!(proposal.phase, Phase::Sealing { .. }) {
