@@ -3,7 +3,7 @@
 use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
-use crate::gate::{self, Base};
+use crate::gate::{self, Base, UneditedTree};
 use crate::ignored::{add_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
@@ -172,7 +172,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         (None, None) => {}
     }
     cx.list_failures_of_killed_hunts()?;
-    let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build));
+    let base = args.base.as_ref().map(|name| Base::find(cx, name, &args.build, farm.as_ref()));
     let base = base.transpose().context("--base")?;
     let read_source = || farm.as_ref().map_or(Ok(None), |_| args.source.read(&args.build));
     let mut source = read_source()?;
@@ -180,7 +180,7 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         !args.follow || !Source::branch_of(&source).is_empty(),
         "--follow needs a build of a branch: commit and push all changes, or give --branch and --commit"
     );
-    let (goal, build, catalog, declarations_cpu) = prepare(cx, args)?;
+    let (goal, build, catalog, preparing) = prepare(cx, args)?;
     // The working tree may have changed while it was compiled.
     let brief = |it: &Source| (it.commit.id.clone(), it.is_modified);
     let now = read_source()?.as_ref().map(brief);
@@ -195,15 +195,13 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
     }
     let hunt = |goal: &Goal| {
         let Some(farm) = &farm else {
-            return hunt_here(
-                cx,
-                args,
-                &state.create_campaign(build.id(), &catalog, goal)?,
-                &build,
-            );
+            let campaign = state.create_campaign(build.id(), &catalog, goal)?;
+            gate::charge(&state, campaign.id, preparing)?;
+            return hunt_here(cx, args, &campaign, &build);
         };
         let (follower, status) = submit(cx, farm, args, (goal, &build, &catalog), source.clone())?;
         let campaign = follower.follow(&state, status)?;
+        gate::charge(&state, campaign, preparing)?;
         if let Some((name, to)) = goal.corpus_name(&catalog.system).zip(args.search.corpus.as_ref())
         {
             farm::corpus::download(farm, to, &name, build.id());
@@ -245,23 +243,24 @@ fn hunt(cx: &Context, args: &Args) -> Result<Answer> {
         show::summary(cx, &state, (&report, lines.as_ref()), &args.detail)
     };
     let Some(named) = base else { return conclude(compare(hunt(&goal)?)?, None) };
-    let base = match named.build(cx, &args.build, &build).context("--base") {
-        Ok(base) => base,
-        // The change may be the one that adds the simulation, or that mends the build.
-        Err(error) => {
-            note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
-            let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
-            answer.json["base_error"] = format!("{error:#}").into();
-            if answer.exit != Exit::Clean {
-                answer.text += &format!("Nothing was compared, because of {error:#}\n");
+    let base =
+        match named.build(cx, &args.build, (&build, &catalog), farm.as_ref()).context("--base") {
+            Ok(base) => base,
+            // The change may be the one that adds the simulation, or that mends the build.
+            Err(error) => {
+                note(format_args!("note: any finding will fail this hunt, because of {error:#}"));
+                let mut answer = conclude(compare(hunt(&goal)?)?, None)?;
+                answer.json["base_error"] = format!("{error:#}").into();
+                if answer.exit != Exit::Clean {
+                    answer.text += &format!("Nothing was compared, because of {error:#}\n");
+                }
+                return Ok(answer);
             }
-            return Ok(answer);
-        }
-    };
+        };
     let mut gated = goal.clone();
     let preparing = gate::prepare(&state, &mut gated, [&base, &build], (&args.gate, args.jobs))?;
     let id = hunt(&gated)?;
-    gate::charge(&state, id, declarations_cpu + preparing)?;
+    gate::charge(&state, id, preparing)?;
     conclude(compare(id)?, Some((&named, &base)))
 }
 
@@ -407,7 +406,7 @@ fn submit<'a>(
     Ok((follower, status))
 }
 
-/// Also gives the CPU time that it took to check the declared bugs.
+/// Also gives the CPU time that it took to learn the declared and the ignored bugs.
 fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)> {
     let is_counted = args.seeds.is_some() || args.runs.is_some();
     let unlimited = !is_counted && args.budget.is_none() && !args.background;
@@ -428,7 +427,12 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     let to_ignore: Vec<_> = to_ignore.collect::<Result<_>>()?;
     let profile = args.profile.read()?;
     let optimised = args.build.optimised || is_long(args);
+    let tree = UneditedTree::find(&args.build);
     let build = BuildChoice { optimised, ..args.build.clone() }.get(cx)?;
+    if let Some(Err(error)) = tree.map(|tree| tree.store(cx, &args.build, &build)) {
+        note(format_args!("note: this build cannot be a later change's base, because {error:#}"));
+    }
+    let compiled_after = reprise_campaign::total_cpu();
 
     let mut goal = Goal {
         named_seeds,
@@ -446,7 +450,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
-    let declarations_cpu = add_declared_bugs(&mut goal, &build, args.jobs)?;
+    add_declared_bugs(&mut goal, &build, args.jobs)?;
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let named = to_ignore.into_iter().map(|it| it.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
@@ -461,7 +465,7 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
     catalog.faults = catalog.faults.map(|reference| Profile::faults(&goal.profile, reference));
     catalog.package = build.package();
     catalog.known_bugs.clear();
-    Ok((goal, build, catalog, declarations_cpu))
+    Ok((goal, build, catalog, reprise_campaign::total_cpu() - compiled_after))
 }
 
 /// Whether cheaper runs would repay an optimised build, which costs a few core-minutes.
