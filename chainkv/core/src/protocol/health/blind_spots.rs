@@ -40,7 +40,7 @@ impl Health {
         if !self.is_healthy(now) {
             return;
         }
-        let (peers, capacity) = (&self.peers, &self.capacity);
+        let peers = &self.peers;
         let excused = || {
             let heard = peers.heard(now).map(|(peer, _)| peer);
             heard.filter(|&peer| peers.allowance(peer, now) > Span::ZERO)
@@ -49,7 +49,6 @@ impl Health {
         let is_far = excused().any(|peer| peers.queueing(now, |node| node == peer) >= QUEUEING);
         let stays_far = self.blind_spots.queueing.has_lasted(is_far, now);
         sometimes!(host, is_silent || stays_far, "health.blames_a_thin_network");
-        sometimes!(host, capacity.rates().limit > 0, "health.keeps_a_full_link");
 
         let own = self.syncs.latency(now);
         let is_slower =
