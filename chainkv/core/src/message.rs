@@ -200,6 +200,8 @@ pub struct Status {
     pub rates: Rates,
     /// The bytes a second at which it copies, if it is behind or has only just caught up.
     pub copy_rate: u64,
+    /// It is the head, and slows writes down for such a node.
+    pub slows_writes: bool,
     /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
     /// peer's entry echoes that peer's last clock reading, plus the time since it arrived.
     pub clocks: [u16; NODES],
@@ -209,7 +211,7 @@ layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, voted_series,
     blank, restored, has_data, forcing, route,
     hears, hears_on_time, healthy, proposing, caught_up, congested, slow,
-    is_late, has_stopped, calls_race, delays, busy_links, rates, copy_rate, damaged, clocks,
+    is_late, has_stopped, calls_race, delays, busy_links, rates, copy_rate, slows_writes, damaged, clocks,
 });
 
 impl Status {

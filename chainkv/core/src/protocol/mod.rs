@@ -543,6 +543,7 @@ impl Protocol {
             busy_links: health.peers.busy_links,
             rates: health.capacity.rates(),
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
+            slows_writes: self.membership.as_ref().is_some_and(Membership::slows_writes),
             clocks: health.peers.clocks(now),
         }
     }

@@ -70,6 +70,10 @@ impl Membership {
         }
     }
 
+    pub(super) fn slows_writes(&self) -> bool {
+        self.pace.is_slowing()
+    }
+
     /// Whether the epoch's START is at or before `index`.
     pub(super) fn has_started_by(&self, index: u64) -> bool {
         self.start <= index

@@ -274,8 +274,13 @@ impl Health {
     fn tick_capacity(&mut self, now: Instant) {
         let members = match &self.watched {
             Some(watched) => watched.chain.nodes().collect(),
-            // Writes are slowed for a node that is catching up, so its links can set the pace too.
-            None => all_nodes().filter(|_| self.is_racing).collect(),
+            // While writes are slowed for a node that is catching up, its links set the pace too.
+            None if self.slow.is_none()
+                && self.peers.heard(now).any(|(_, peer)| peer.slows_writes) =>
+            {
+                all_nodes().collect()
+            }
+            None => NodeSet::default(),
         };
         let is_suspect = self.score > Span::ZERO;
         if self.is_racing {
