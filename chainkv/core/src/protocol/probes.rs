@@ -2,7 +2,7 @@
 
 use super::Protocol;
 use super::health::{Missed, is_in_doubt};
-use super::timeouts::{TICK, TRIAL_PERIOD};
+use super::timeouts::TICK;
 use crate::Message;
 use crate::chain::NodeSet;
 use crate::io::{Io, Timer, info};
@@ -52,7 +52,7 @@ impl Protocol {
         } else if let Some(waited) = waited.filter(|&waited| waited >= self.health.patience) {
             self.ping(io, waited, now);
         } else if self.health.races_links(now) {
-            self.ping(io, TICK, now);
+            self.ping(io, TICK * 4, now);
         } else {
             self.health.lookout.abandon_heat();
             if let Some(waited) = waited {
@@ -73,7 +73,8 @@ impl Protocol {
 
     /// Pings come ever more rarely while all answer though a request has `waited`, or while too few do.
     fn ping(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
-        let longest = if self.health.races_links(now) { TRIAL_PERIOD } else { TICK * 2 };
+        let longest =
+            if self.health.races_links(now) { self.health.trial_period } else { TICK * 2 };
         let lookout = &mut self.health.lookout;
         let (number, began) = lookout.open_heat(now);
         let shortest = Span::millis(self.settings.slow_ms);
@@ -106,7 +107,7 @@ impl Protocol {
             self.time_events(io);
         }
         if self.health.races_links(now) && !self.health.lookout.is_timer_set {
-            self.ping(io, TICK, now);
+            self.ping(io, TICK * 4, now);
         }
         if !self.health.races_disk() {
             return;

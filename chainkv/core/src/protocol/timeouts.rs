@@ -32,7 +32,7 @@ pub(super) const RELAPSE: Span = Span::secs(60);
 /// The same for a node that keeps crashing. It has no vote until it has rejoined, so this is shorter.
 pub(super) const CRASH_PROBATION_MAX: Span = Span::secs(8);
 
-/// During a race each node pings the others this often.
+/// During a race each node pings the others this often, unless the network is slow.
 pub(super) const TRIAL_PERIOD: Span = Span::millis(125);
 
 /// A link is timed by the pings of this time. It is well under [`SLOW_FOR_MIN`], so that one short break

@@ -5,7 +5,7 @@ use super::meters::Stopwatch;
 use super::race::{Race, SLOW_OVER_EVENT, millis};
 use crate::chain::all_nodes;
 use crate::message::Traffic;
-use crate::protocol::timeouts::{LATENESS_MEMORY, TICK};
+use crate::protocol::timeouts::{LATENESS_MEMORY, TICK, TRIAL_PERIOD};
 use crate::{Delays, NODES, Slowness};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -36,9 +36,11 @@ impl Health {
         let race = self.race(now);
         self.tries_links = race.has_losses();
         self.syncs.tick(race.sync_max(), self.score > Span::ZERO);
-        let usual_write = millis(race.usual(|delays| delays.sync_ms))
-            + millis(race.usual(|delays| delays.round_trip_ms)) * 3;
+        let round_trip = millis(race.usual(|delays| delays.round_trip_ms));
+        let usual_write = millis(race.usual(|delays| delays.sync_ms)) + round_trip * 3;
         self.patience = Span::millis(self.settings.slow_ms) + usual_write;
+        // A ping that is held up holds up what follows it, so a slow network gets one at a time.
+        self.trial_period = (round_trip * 2).clamp(TRIAL_PERIOD, TICK * 4);
     }
 
     /// On a slow processor, more probes and heartbeats would only time the queue of events, and lengthen it.
