@@ -212,6 +212,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A snapshot that resumes from any peer](resumable-snapshots.md)
 - [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
 - [One race for health](one-race-for-health.md): failover in 0.15 s, probes that all nodes run alike, and counting lost messages
+- [Trials of links](trials-of-links.md): five causes behind the failures of hunts of the clean store, and one mean for slow, erratic and lossy links
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [The slowest requests](the-slowest-requests.md)

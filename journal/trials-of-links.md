@@ -1,0 +1,39 @@
+# Trials of links
+
+## The problem
+Three core-hours of hunting the clean store left eleven plans that nobody had traced, so the README's first command often exited with 1.
+[The race](one-race-for-health.md) had the right rule, but it was fed poor evidence. The plans had five causes between them.
+
+| Cause | Plans | Failed before, of 24 lucks | What fixed it, by itself |
+|---|---|---|---|
+| A link was timed by its latest heartbeat: two samples a second, of which the late ones were overtaken and dropped. | `node-loses-a-third-of-its-messages`, `node-delays-half-of-its-messages`, `link-delays-a-quarter-of-its-messages`, `link-delays-most-messages-one-way`, `cut-link-beside-a-slow-one` | 5, 8, 5, 7, 14 | Trials |
+| A race began and ended with each late request, and a node with no time passed for quick. | `race-ends-between-slow-reads` | 6 | A race lasts two seconds after any late work. |
+| Short cuts to blame bypassed the race's limits. | `busiest-slow-processor-seems-to-lose-heartbeats`, `overload-passes-for-a-lossy-link`, `thin-network-seems-stalled`, `slow-disks-become-quick` | 2, 2, 9, its own | The rule for overdue heartbeats is deleted. A congested chain has not stopped. Messages may wait behind another link's data. |
+| Nobody probed a narrow link unless its backlog lasted. | `narrow-node-has-a-backlog-now-and-then`, `narrow-link-has-no-backlog`, `narrow-node-stays`, `narrow-outsider-sets-the-pace` | 4, 24, 3, 13 | Any backlog or queueing starts the probes while work is late, and a command's wait for a lane counts as lateness. |
+| A chain change waited for the node that it was to leave out. | `slow-node-has-the-longest-log`, `wrong-end-of-a-narrow-link-leaves` | 3, 7 | A slow node's log and report are not waited for. |
+
+Each is now in `chainkv/sim/regressions`, and passed under all 24 lucks. `narrow-node-stays` is no longer declared, which leaves four.
+
+## The design
+During a race each node pings the others eight times a second. A link's time is the mean over the last 1.25 s, in which a ping with no answer counts with its age.
+That is what a round trip is expected to cost, whether the link is slow, erratic, lossy or cut, and it meets the same limit as before. A loss of about 12% reaches that limit.
+The pings are those that already look for a stopped member, so there is no new message or timer.
+
+| Option | Outcome |
+|---|---|
+| Stamp every message with its sender's clock | Not built. It would time just the messages that hurt, but not the links of a node that has been left out, and it changes the frame. |
+| Count failed pings, beside the mean of the rest | Not built. It needs a second limit, and the mean already weighs a loss by the wait that it causes. |
+| A window of two seconds | Not built. One break of half a second would then last as long as a verdict needs. |
+| Send the counts of messages behind the data, so that a queue cannot pass for a loss | Not built. Acknowledgements overtake them, so there would be two kinds of count. |
+
+## Wrong guesses
+- *That pings can be counted like other messages.* They leave with the tick, so they overtook heartbeats, and hid a link that lost every `synced`.
+- *That any link with a long round trip may be full.* A break of half a second then started probes of width, one of which was lost, and a sound node left. The link must carry something.
+- *That any backlog may start those probes.* On links of 12 MB/s they took a second's bandwidth just when the head was measuring it. They start early only below 2 MB/s.
+- *That a node outside the chain can always be compared by width.* Its own probes filled its links, which lowered its limit and let it back in. It is compared only while writes are slowed for it.
+- *That pings are harmless on a slow network.* With hops of 240 ms, each late ping held up what followed, and an overloaded plan failed under 10 lucks of 96, not 1. At one ping for two round trips, it failed under none.
+
+## Found on the way
+- **A false alarm.** A load that keeps to one node died with that node in the twin, so a harmless fault was blamed for an overload (`load-dies-with-its-node`, 24 of 24 lucks). The twin now sends that load to a sound node.
+- **A cluster that proposed for ever.** After more recoveries than a lineage has room for ancestors, nodes name different ones. The quorum rule asked whichever node came first: a peer when it judged by heartbeats, and the proposer when it judged by seals. It now asks all five.
+- **A copy's first rate was too high,** by a half with chunks of 1 MB, since the chunk that began the period was counted in it.
