@@ -108,9 +108,9 @@ pub enum Message {
     Probed { number: u64 },
 
     /// A client is waiting: are you there? Each node has `missed` so many of the sender's heats in a row.
-    Ping { boot: BootId, heat: u64, missed: [u8; NODES] },
+    Ping { boot: BootId, number: u64, missed: [u8; NODES] },
     /// The answer.
-    Pong { boot: BootId, heat: u64, missed: [u8; NODES] },
+    Pong { boot: BootId, number: u64, missed: [u8; NODES] },
 }
 
 layout!(enum Message {
@@ -139,8 +139,8 @@ layout!(enum Message {
     22: Probe { number, padding },
     23: Probed { number },
     24: SnapshotLent { catalog },
-    25: Ping { boot, heat, missed },
-    26: Pong { boot, heat, missed },
+    25: Ping { boot, number, missed },
+    26: Pong { boot, number, missed },
 });
 
 /// What a process says about itself.
@@ -200,6 +200,8 @@ pub struct Status {
     pub rates: Rates,
     /// The bytes a second at which it copies, if it is behind or has only just caught up.
     pub copy_rate: u64,
+    /// It is the head, and slows writes down for such a node.
+    pub slows_writes: bool,
     /// For timing round trips, in wrapping milliseconds. The sender's own entry is its clock. Each
     /// peer's entry echoes that peer's last clock reading, plus the time since it arrived.
     pub clocks: [u16; NODES],
@@ -209,7 +211,7 @@ layout!(struct Status {
     boot, lineage, promised, last_position, voted_in, voted_series,
     blank, restored, has_data, forcing, route,
     hears, hears_on_time, healthy, proposing, caught_up, congested, slow,
-    is_late, has_stopped, calls_race, delays, busy_links, rates, copy_rate, damaged, clocks,
+    is_late, has_stopped, calls_race, delays, busy_links, rates, copy_rate, slows_writes, damaged, clocks,
 });
 
 impl Status {
@@ -241,17 +243,15 @@ pub struct Delays {
     pub tick_ms: u32,
     /// Its second longest round trip to a peer. The longest may be that peer's fault.
     pub round_trip_ms: u32,
-    /// Its latest round trip to each peer, less what load may account for.
+    /// Its recent round trips to each peer, less what load may account for.
     pub links_ms: [u32; NODES],
     /// How often each peer's messages have lately been lost, apart from gateways' requests and their answers.
     pub losses: [u8; NODES],
-    /// The peers whose heartbeats were among them.
-    pub missed_from: NodeSet,
     /// How often requests and answers have been lost.
     pub lost_requests: [u8; NODES],
 }
 
-layout!(struct Delays { sync_ms, read_us, lookups, job_ms, event_us, tick_ms, round_trip_ms, links_ms, losses, missed_from, lost_requests });
+layout!(struct Delays { sync_ms, read_us, lookups, job_ms, event_us, tick_ms, round_trip_ms, links_ms, losses, lost_requests });
 
 /// What the links from one node to each peer carry, in bytes a second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -406,8 +406,10 @@ impl Message {
         self.subject().is_none() && !matches!(self, Message::Append { .. } | Message::Probe { .. })
     }
 
-    pub(crate) fn traffic(&self) -> Traffic {
-        match self {
+    /// Pings are not counted, since each is timed.
+    pub(crate) fn traffic(&self) -> Option<Traffic> {
+        Some(match self {
+            Message::Ping { .. } | Message::Pong { .. } => return None,
             Message::Append { epoch, .. } if *epoch == Epoch::default() => Traffic::Probes,
             Message::Fetched { .. } => Traffic::Probes,
             Message::Heartbeat { .. } => Traffic::Heartbeats,
@@ -418,7 +420,7 @@ impl Message {
             | Message::ReadDone { .. }
             | Message::ReadRefused { .. } => Traffic::Requests,
             _ => Traffic::Chain,
-        }
+        })
     }
 
     /// What it is about, if it is a request or an answer that carries data.

@@ -18,6 +18,8 @@ impl Health {
             None => self.score.saturating_sub(elapsed),
             // On probation, being slow a third of the time is enough to stay out.
             Some(_) if self.slow.is_some() => self.score + elapsed * 2,
+            // A link that keeps anything from committing is not given as long to recover.
+            Some(Slowness::Link) if self.has_chain_stopped(now) => self.score + elapsed * 2,
             Some(_) => self.score + elapsed,
         };
         self.score = score;
@@ -52,9 +54,7 @@ impl Health {
     /// to half of the limit, so that one right at the limit does not go in and out.
     pub(super) fn slowness_now(&self, now: Instant) -> Option<Slowness> {
         let divisor = if self.slow.is_some() { 2 } else { 1 };
-        let is_narrow =
-            || self.capacity.is_narrow(self.me, self.sample.last_chain, &self.peers, now);
-        self.race(now).lost_at(divisor).or_else(|| is_narrow().then_some(Slowness::Link))
+        self.race(now).lost_at(divisor)
     }
 
     /// A chain that is in trouble cannot wait for the race to end. A proposer becomes the head, so a node
