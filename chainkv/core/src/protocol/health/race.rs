@@ -27,8 +27,9 @@ pub(super) struct Race {
     slow: Span,
     /// The times of each node that is heard, and whom that node hears.
     entrants: [Option<(Delays, NodeSet)>; NODES],
-    /// This node, and the others that do not call themselves slow.
+    /// This node and the others that do not call themselves slow, apart from the narrow ones.
     fit: NodeSet,
+    narrow: NodeSet,
     last_chain: NodeSet,
 }
 
@@ -36,12 +37,12 @@ impl Race {
     pub(super) fn new(
         (me, own): (NodeId, Delays),
         peers: &Peers,
-        last_chain: NodeSet,
+        (last_chain, narrow): (NodeSet, NodeSet),
         slow: Span,
         now: Instant,
     ) -> Race {
         let mut race =
-            Race { me, slow, entrants: [None; NODES], fit: NodeSet::default(), last_chain };
+            Race { me, slow, entrants: [None; NODES], fit: NodeSet::default(), narrow, last_chain };
         let mut hears = NodeSet::default();
         for (node, peer) in peers.heard(now) {
             race.entrants[node.index()] = Some((peer.delays, peer.hears));
@@ -51,7 +52,7 @@ impl Race {
             }
         }
         race.entrants[me.index()] = Some((own, hears));
-        race.fit.insert(me);
+        race.fit = race.fit.iter().chain([me]).filter(|&node| !narrow.contains(node)).collect();
         race
     }
 
@@ -77,14 +78,19 @@ impl Race {
         } else if exceeds(millis(own.job_ms), self.limit(4, usual_job)) {
             Some(Slowness::Checkpoint)
         } else {
-            (self.is_kept_out_by_a_link(divisor) || self.loses_requests()).then_some(Slowness::Link)
+            let has_bad_link = self.is_kept_out_by_a_link(divisor) || self.loses_requests();
+            (has_bad_link || self.narrow.contains(self.me)).then_some(Slowness::Link)
         }
     }
 
     /// The longest time that is not slow, given the usual one and a multiple of `slow_ms` that never is.
     fn limit(&self, times_slow: u64, usual: Span) -> Span {
-        let queueing = micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED;
-        self.slow * times_slow + usual * TIMES_USUAL + queueing
+        self.slow * times_slow + usual * TIMES_USUAL + self.queueing()
+    }
+
+    /// How long anything may wait for a processor, with none slower than the rest.
+    pub(super) fn queueing(&self) -> Span {
+        micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED
     }
 
     pub(super) fn sync_max(&self) -> Span {
@@ -136,9 +142,23 @@ impl Race {
         if links_of(self.me).all(|link| exceeds(quick, few, link) != Some(true)) {
             return false;
         }
-        let Some(round_trip) = usual_of_links(|link| self.round_trip(link)) else { return false };
-        let round_trip_max = self.limit(3, round_trip) / divisor;
+        let round_trip_max = self.round_trip_max() / divisor;
         self.is_left_out(|link| exceeds(round_trip_max, self.losses_max() / divisor, link))
+    }
+
+    /// The peers to which this node's messages take so much longer than is usual that they may be in a queue.
+    pub(super) fn queueing_links(&self) -> NodeSet {
+        let limit = self.limit(1, self.usual_round_trip());
+        let slower = links_of(self.me).filter(|&link| self.round_trip(link) > Some(limit));
+        slower.map(|(_, peer)| peer).collect()
+    }
+
+    fn usual_round_trip(&self) -> Span {
+        usual_of_links(|link| self.round_trip(link)).unwrap_or_default()
+    }
+
+    fn round_trip_max(&self) -> Span {
+        self.limit(3, self.usual_round_trip())
     }
 
     fn losses_max(&self) -> u64 {
@@ -179,13 +199,13 @@ impl Race {
         counts.any(|by_peer| by_peer.iter().any(|&count| u64::from(count) >= LOSSES_MAX))
     }
 
-    /// Whether two or more of this node's links to the nodes that are `up` are lossy, have lost a heartbeat or are
-    /// silent, and three other nodes have fewer. Each end of one bad link would blame the other.
+    /// Whether two or more of this node's links to the nodes that are `up` are slow, lossy or silent, and
+    /// three other nodes have fewer. Each end of one bad link would blame the other.
     pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
         let misses = |by: NodeId, from: NodeId| {
-            let entrant = self.entrants[by.index()].as_ref();
-            entrant.is_some_and(|(times, hears)| {
-                times.missed_from.contains(from)
+            self.entrants[by.index()].as_ref().is_some_and(|(times, hears)| {
+                let took = millis(times.links_ms[from.index()]);
+                (took > self.slow * 3 && took > self.round_trip_max())
                     || u64::from(times.losses[from.index()]) >= LOSSES_MAX
                     || !hears.contains(from)
             })

@@ -5,7 +5,7 @@ use super::meters::Stopwatch;
 use super::race::{Race, SLOW_OVER_EVENT, millis};
 use crate::chain::all_nodes;
 use crate::message::Traffic;
-use crate::protocol::timeouts::TICK;
+use crate::protocol::timeouts::{LATENESS_MEMORY, TICK, TRIAL_PERIOD};
 use crate::{Delays, NODES, Slowness};
 use reprise_host::{Instant, NodeId, Span};
 
@@ -19,7 +19,11 @@ const SYNCS_PER_ANSWER: u64 = 4;
 impl Health {
     /// Decides what is to be timed until the next tick.
     pub(super) fn plan_probes(&mut self, now: Instant) {
-        self.calls_race = self.sample.has_late_work || self.score > Span::ZERO;
+        if self.sample.has_late_work {
+            self.late_work_at = Some(now);
+        }
+        self.calls_race = self.score > Span::ZERO
+            || self.late_work_at.is_some_and(|at| now.since(at) < LATENESS_MEMORY);
         self.is_racing = self.calls_race || self.peers.heard(now).any(|(_, peer)| peer.calls_race);
         if !self.races_disk() {
             self.reads.forget();
@@ -32,9 +36,11 @@ impl Health {
         let race = self.race(now);
         self.tries_links = race.has_losses();
         self.syncs.tick(race.sync_max(), self.score > Span::ZERO);
-        let usual_write = millis(race.usual(|delays| delays.sync_ms))
-            + millis(race.usual(|delays| delays.round_trip_ms)) * 3;
+        let round_trip = millis(race.usual(|delays| delays.round_trip_ms));
+        let usual_write = millis(race.usual(|delays| delays.sync_ms)) + round_trip * 3;
         self.patience = Span::millis(self.settings.slow_ms) + usual_write;
+        // A ping that is held up holds up what follows it, so a slow network gets one at a time.
+        self.trial_period = (round_trip * 2).clamp(TRIAL_PERIOD, TICK * 4);
     }
 
     /// On a slow processor, more probes and heartbeats would only time the queue of events, and lengthen it.
@@ -44,6 +50,12 @@ impl Health {
 
     pub(in crate::protocol) fn races_disk(&self) -> bool {
         self.is_racing && self.has_time_to_spare()
+    }
+
+    /// With no chain to judge, the links' times would decide nothing.
+    pub(in crate::protocol) fn races_links(&self, now: Instant) -> bool {
+        self.races_disk()
+            && (self.watched.is_some() || self.peers.heard(now).any(|(_, peer)| peer.healthy))
     }
 
     /// A disk that is limited to a rate answers a single read at once. So where a peer's reads are late
@@ -72,13 +84,22 @@ impl Health {
 
     pub(super) fn race(&self, now: Instant) -> Race {
         let slow = Span::millis(self.settings.slow_ms);
-        Race::new((self.me, self.delays(now)), &self.peers, self.sample.last_chain, slow, now)
+        let sets = (self.sample.last_chain, self.narrow);
+        Race::new((self.me, self.delays(now)), &self.peers, sets, slow, now)
     }
 
     /// This node's own times.
     pub(in crate::protocol) fn delays(&self, now: Instant) -> Delays {
-        let [heartbeats, probes, chain] =
-            [Traffic::Heartbeats, Traffic::Probes, Traffic::Chain].map(|kind| self.losses.of(kind));
+        let lost = |kind| {
+            let mut counts = self.losses.of(kind);
+            let lossy = all_nodes().zip(&mut counts).filter(|(_, count)| **count > 0);
+            let queued = lossy.filter(|&(peer, _)| self.may_share_a_queue(peer, self.me, now));
+            queued.for_each(|(_, count)| *count = 0);
+            counts
+        };
+        let heartbeats = self.losses.of(Traffic::Heartbeats);
+        let [probes, chain, requests] =
+            [Traffic::Probes, Traffic::Chain, Traffic::Requests].map(lost);
         // Only some links carry the chain's messages, so their losses count only while they do harm.
         let chain = if self.is_chain_late { chain } else { [0; NODES] };
         // A probe that outlasts its race has nothing to be compared with.
@@ -94,12 +115,11 @@ impl Health {
             event_us: in_micros(self.events.latency),
             tick_ms: in_millis(self.lateness[0].min(self.lateness[1])),
             round_trip_ms: in_millis(self.peers.round_trip(now)),
-            links_ms: self.peers.round_trips(now).map(in_millis),
+            links_ms: self.peers.link_times(now).map(in_millis),
             losses: core::array::from_fn(|peer| {
                 heartbeats[peer].max(probes[peer]).max(chain[peer])
             }),
-            missed_from: all_nodes().filter(|peer| heartbeats[peer.index()] > 0).collect(),
-            lost_requests: self.losses.of(Traffic::Requests),
+            lost_requests: requests,
         }
     }
 
