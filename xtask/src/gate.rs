@@ -5,6 +5,7 @@ use crate::driver::{self, Driver};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Mutex;
 
 const ON_BASE: [&str; 3] =
@@ -43,6 +44,10 @@ pub struct Args {
     /// How many changes to build and judge side by side
     #[arg(long, default_value_t = 1)]
     at_once: usize,
+    /// Judge so many harmless edits first, one after another in one state directory, and begin each other
+    /// change with a copy of that. So a team's gates begin, once a few have learnt the base's bugs
+    #[arg(long, default_value_t = 0)]
+    learning: usize,
     /// Where to keep the builds, and a state directory for each change
     #[arg(long, default_value = "target/gate")]
     out: PathBuf,
@@ -58,24 +63,24 @@ pub fn run(args: &Args) -> Result<()> {
     changes.extend(PLANTED.map(|name| format!("zoo/{name}.patch").into()));
     let base = build(&driver, args, None)?;
     changes.retain(|patch| args.only.is_empty() || args.only.contains(&name_of(patch)));
-    let waiting = Mutex::new(changes.iter());
+    let (first, others) = changes.split_at(args.learning.min(changes.len()));
+    let (mut wrong, mut learnt) = (Vec::new(), None);
+    for patch in first {
+        wrong.extend(judge(&driver, args, &base, patch, learnt.as_deref())?);
+        learnt = Some(args.out.join(name_of(patch)));
+    }
+    let waiting = Mutex::new(others.iter());
     let next = || waiting.lock().expect("nothing panics while holding the list").next();
-    let judge_in_turn = || -> Result<Vec<String>> {
-        let mut wrong = Vec::new();
-        while let Some(patch) = next() {
-            let hunt = judge(&driver, args, &base, patch)?;
-            println!("{}: {}", name_of(patch), outcome(&hunt)?);
-            let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
-            wrong.extend((hunt["verdict"] != right).then(|| name_of(patch)));
-        }
-        Ok(wrong)
+    let judge_in_turn = || -> Result<Vec<Option<String>>> {
+        let judged = |patch: &PathBuf| judge(&driver, args, &base, patch, learnt.as_deref());
+        std::iter::from_fn(next).map(judged).collect()
     };
-    let wrong = std::thread::scope(|scope| {
+    let judged = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..args.at_once).map(|_| scope.spawn(judge_in_turn)));
         let ended = threads.into_iter().map(|thread| thread.join().expect("it does not panic"));
         ended.collect::<Result<Vec<_>>>()
-    })?
-    .concat();
+    })?;
+    wrong.extend(judged.into_iter().flatten().flatten());
     ensure!(wrong.is_empty(), "blamed or missed: {}", wrong.join(", "));
     Ok(())
 }
@@ -84,12 +89,23 @@ fn name_of(patch: &Path) -> String {
     patch.file_stem().unwrap_or_default().display().to_string()
 }
 
-/// The hunt of one change, which is also kept in its state directory as `hunt.json`.
-fn judge(driver: &Driver, args: &Args, base: &str, patch: &Path) -> Result<Value> {
+/// Hunts one change, with a copy of the state directory `learnt`, and gives its name if the verdict is wrong.
+/// The answer is kept in the change's own state directory, as `hunt.json`.
+fn judge(
+    driver: &Driver,
+    args: &Args,
+    base: &str,
+    patch: &Path,
+    learnt: Option<&Path>,
+) -> Result<Option<String>> {
     let head = build(driver, args, Some(patch))?;
     let state = args.out.join(name_of(patch));
     if state.exists() {
         std::fs::remove_dir_all(&state)?;
+    }
+    if let Some(learnt) = learnt {
+        let copied = Command::new("cp").arg("-a").args([learnt, &state]).status()?;
+        ensure!(copied.success(), "cannot copy {}", learnt.display());
     }
     let hunt = driver.hunt(&[
         "hunt".into(),
@@ -101,7 +117,9 @@ fn judge(driver: &Driver, args: &Args, base: &str, patch: &Path) -> Result<Value
         format!("--jobs={}", args.jobs),
     ])?;
     std::fs::write(state.join("hunt.json"), hunt.to_string())?;
-    Ok(hunt)
+    println!("{}: {}", name_of(patch), outcome(&hunt)?);
+    let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
+    Ok((hunt["verdict"] != right).then(|| name_of(patch)))
 }
 
 /// The path of the base's build, or of that with a change.
@@ -118,11 +136,11 @@ fn outcome(hunt: &Value) -> Result<String> {
     let [introduced, undecided, inherited] = ["introduced", "undecided", "inherited"]
         .map(|origin| Vec::from_iter(findings.iter().filter(|it| it["origin"] == origin)));
     let is_alike = |new: &&Value| inherited.iter().any(|old| old["symptom"] == new["symptom"]);
-    let [all, shrinking, comparing] = ["cpu_seconds", "shrink_cpu_seconds", "recheck_cpu_seconds"]
+    let [all, runs, comparing] = ["cpu_seconds", "guided_runs", "recheck_cpu_seconds"]
         .map(|field| hunt[field].as_f64().unwrap_or_default());
     Ok(format!(
         "{}; {} introduced ({} with an inherited symptom), {} undecided, {} inherited; {all:.0} \
-         core-seconds, {shrinking:.0} shrinking and {comparing:.0} comparing",
+         core-seconds, {comparing:.0} of them comparing, and {runs} short runs",
         hunt["verdict"].as_str().unwrap_or_default(),
         introduced.len(),
         introduced.iter().copied().filter(is_alike).count(),

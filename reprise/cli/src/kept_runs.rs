@@ -5,15 +5,17 @@
 use crate::show::grouped;
 use crate::triage::Remark;
 use anyhow::{Context as _, Result};
+use indicatif::HumanDuration;
 use reprise_campaign::guided::failure_id;
 use reprise_driver::runner::{Build, BuildId, Run};
-use reprise_driver::triage::{BuildOracle, Oracle, RunMode, TriageError};
+use reprise_driver::triage::{BuildOracle, Oracle, RunMode, Step, TriageError};
 use reprise_plan::{Catalog, FailureKind, FunctionShape, Plan};
 use std::collections::HashMap;
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 /// No more runs are kept once the file is this large.
 const BYTES_MAX: u64 = 512 << 20;
@@ -26,7 +28,49 @@ pub struct KeptRuns {
     file: File,
     /// The runs of the old build and of the new one, whether made or read.
     tallies: Mutex<[Tally; 2]>,
+    step: Mutex<Option<StepUnderWay>>,
     remark: Remark,
+}
+
+/// The new build's runs in one step of the verification.
+struct StepUnderWay {
+    step: Step,
+    began: Instant,
+    runs: usize,
+    events: u64,
+    /// The share of the step that was read from the file, and so took no time.
+    read: f64,
+}
+
+impl StepUnderWay {
+    fn add(&mut self, run: &Run, was_read: bool) {
+        self.runs += 1;
+        self.events += run.events;
+        if was_read {
+            (self.read, self.began) = (self.done(), Instant::now());
+        }
+    }
+
+    /// How near the nearest limit is, from 0 to 1.
+    fn done(&self) -> f64 {
+        let of_runs = self.step.runs_max.map(|most| self.runs as f64 / most.max(1) as f64);
+        let of_events = self.step.events_max.map(|most| self.events as f64 / most.max(1) as f64);
+        of_runs.into_iter().chain(of_events).fold(0.0, f64::max).min(1.0)
+    }
+
+    /// Such as "step 4 of 6, recorded failures: up to 40s left in it".
+    fn describe(&self, elapsed: Duration) -> String {
+        let (place, steps) = (self.step.place, Step::NAMES.len());
+        let step = format!("step {} of {steps}, {}", place + 1, Step::NAMES[place]);
+        let seconds = elapsed.as_secs_f64() * (1.0 - self.done()) / (self.done() - self.read);
+        match Duration::try_from_secs_f64(seconds) {
+            // A step may be over before its limit, or go a little beyond it.
+            Ok(left) if !left.is_zero() => {
+                format!("{step}: up to {:#} left in it", HumanDuration(left))
+            }
+            _ => step,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -59,7 +103,14 @@ impl KeptRuns {
         let text = String::from_utf8_lossy(&bytes);
         let lines = text.lines().filter_map(|line| line.split_once('\t'));
         let earlier = lines.map(|(key, json)| (key.into(), json.into())).collect();
-        Ok(KeptRuns { path, earlier, file, tallies: Mutex::default(), remark })
+        Ok(KeptRuns {
+            path,
+            earlier,
+            file,
+            tallies: Mutex::default(),
+            step: Mutex::default(),
+            remark,
+        })
     }
 
     pub fn keeping(
@@ -84,7 +135,7 @@ impl KeptRuns {
         }
     }
 
-    fn count(&self, is_new: bool, run: &Run) {
+    fn count(&self, is_new: bool, run: &Run, was_read: bool) {
         let mut tallies = self.tallies.lock().expect("nothing panics while holding it");
         let tally = &mut tallies[usize::from(is_new)];
         tally.runs += 1;
@@ -92,7 +143,14 @@ impl KeptRuns {
         let [old, new] = tallies
             .each_ref()
             .map(|side| format!("{} of {}", grouped(side.failed), grouped(side.runs)));
-        self.remark.set(format!("{old} failed before, and {new} after"));
+        let mut remark = format!("{old} failed before, and {new} after");
+        if let Some(step) = &mut *self.step.lock().expect("nothing panics while holding it") {
+            if is_new {
+                step.add(run, was_read);
+            }
+            remark += &format!("; {}", step.describe(step.began.elapsed()));
+        }
+        self.remark.set(remark);
     }
 }
 
@@ -105,7 +163,9 @@ impl Keeping<'_> {
     ) -> Result<Run, TriageError> {
         let key = format!("{} {mode:?} {}", self.build, failure_id(plan));
         let line = self.kept.earlier.get(&key).filter(|_| self.is_repeatable);
-        let run = match line.and_then(|json| serde_json::from_str(json).ok()) {
+        let read = line.and_then(|json| serde_json::from_str(json).ok());
+        let was_read = read.is_some();
+        let run = match read {
             Some(run) => run,
             None => {
                 let run = make(&self.oracle, plan)?;
@@ -120,7 +180,7 @@ impl Keeping<'_> {
                 run
             }
         };
-        self.kept.count(self.is_new, &run);
+        self.kept.count(self.is_new, &run, was_read);
         Ok(run)
     }
 }
@@ -146,7 +206,25 @@ impl Oracle for Keeping<'_> {
         self.oracle.functions(detailed)
     }
 
+    fn begin(&self, step: Step) {
+        let begun = StepUnderWay { step, began: Instant::now(), runs: 0, events: 0, read: 0.0 };
+        *self.kept.step.lock().expect("nothing panics while holding it") = Some(begun);
+    }
+
     fn jobs(&self) -> usize {
         self.oracle.jobs()
     }
+}
+
+#[test]
+fn the_time_left_goes_by_the_nearest_limit_and_by_the_runs_that_were_made() {
+    let left = |runs, events, read| {
+        let step = Step { place: 4, runs_max: Some(1_000), events_max: Some(1_000_000) };
+        StepUnderWay { step, began: Instant::now(), runs, events, read }
+            .describe(Duration::from_secs(10))
+    };
+    assert_eq!(left(0, 0, 0.0), "step 5 of 6, fresh seeds");
+    assert_eq!(left(250, 9, 0.0), "step 5 of 6, fresh seeds: up to 30s left in it");
+    assert_eq!(left(250, 500_000, 0.0), "step 5 of 6, fresh seeds: up to 10s left in it");
+    assert_eq!(left(500, 9, 0.25), "step 5 of 6, fresh seeds: up to 20s left in it");
 }

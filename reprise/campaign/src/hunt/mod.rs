@@ -136,6 +136,7 @@ fn rechecks_left(state: &State, campaign: &Campaign) -> Result<Vec<RecheckTask>,
         return Ok(Vec::new());
     }
     let mut tasks = state.recheck_tasks(build_id, catalog, Some(*id))?;
+    tasks.retain(|task| !task.is_needless_for(goal));
     RecheckTask::share_budget(tasks.iter_mut(), goal);
     let done = state.rechecks(*id)?;
     let is_left = |task: &RecheckTask| done.iter().all(|it| it.id != task.finding.id);

@@ -126,4 +126,9 @@ impl Iterator for RecordedPlans<'_> {
         }
         self.ready.pop_front()
     }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        let handed_out = self.given.len() - self.ready.len();
+        (self.ready.len(), Some(self.due().saturating_sub(handed_out).max(self.ready.len())))
+    }
 }

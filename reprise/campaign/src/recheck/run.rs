@@ -81,16 +81,14 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         let mut is_there = self.run_its_plans()? || self.run_variations()?;
         // Those of an ignored finding may be where a second bug has been hiding.
         let is_ignored = goal.ignore.iter().any(|it| it.id == finding.id);
-        // A bug that is still there may be the base's, and any failure that is listed with it may not.
-        let base = goal.base.as_ref();
-        let is_answered_for =
-            |name: &str| base.is_some_and(|base| task.is_answered_for(name, base));
-        if is_there && base.is_some() {
-            self.run_sample(|name| !is_answered_for(name))?;
-        } else if !is_there || is_ignored {
+        if !is_there || is_ignored || goal.base.is_some() {
+            // A bug that is still there may be the base's, and any failure that is listed with it may not.
+            let was_there = is_there;
+            let are_alike = self.run_sample(|name| !task.is_answered_for(name, goal, was_there))?;
             // Where the variations cannot tell, as for a hang, the failures themselves decide.
-            is_there |= self.run_sample(|_| true)? && !finding.variations.is_decisive();
+            is_there |= are_alike && !finding.variations.is_decisive();
         }
+        self.recheck.backlog.retain(|name| !task.is_answered_for(name, goal, is_there));
         self.recheck.reproduced_as = self.recurred_as.take().filter(|_| is_there);
         self.recheck.gone_on.take_if(|_| is_there);
         let is_named = is_ignored && goal.declaration(&finding.id).is_none();
@@ -99,10 +97,9 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             || !goal.selects(&finding.failure);
         if is_beside_the_point || is_ignored || self.recheck.reproduced_as.is_some() {
             self.recheck.error = None;
-            match base.is_some() && !is_beside_the_point {
-                true => self.recheck.backlog.retain(|name| !is_answered_for(name)),
-                // With no base, more failures would tell nothing of a bug that is still there.
-                false => self.recheck.backlog = Backlog::default(),
+            // With no base, more failures would tell nothing of a bug that is still there.
+            if is_beside_the_point || goal.base.is_none() {
+                self.recheck.backlog = Backlog::default();
             }
         } else if self.is_met_here() {
             self.recheck.backlog.met_on = Some(self.runner.build().id().clone());

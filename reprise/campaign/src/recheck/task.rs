@@ -174,13 +174,22 @@ impl RecheckTask {
         (0..history.len()).rev().filter(is_wanted).take(EARLIER_PLANS_MAX).collect()
     }
 
-    /// Whether an occurrence's failures are known to be no change's doing, in a comparison with this base.
-    pub(super) fn is_answered_for(&self, occurrence: &str, base: &BuildId) -> bool {
-        match self.sources.get(occurrence) {
-            Some(FailureSource::Inherited) => true,
-            Some(FailureSource::Build(build)) => build == base,
-            None => false,
+    /// Whether a hunt with a base may leave out an occurrence's failures, as no change's doing. That takes a sign
+    /// that the old bug is not fixed: its plan `is_there`, or the base has its symptom.
+    pub(super) fn is_answered_for(&self, occurrence: &str, goal: &Goal, is_there: bool) -> bool {
+        let is_on_base = goal.gate.symptoms.contains(&self.finding.failure_type);
+        match (self.sources.get(occurrence), &goal.base) {
+            (Some(FailureSource::Inherited), Some(_)) => is_there || is_on_base,
+            (Some(FailureSource::Build(build)), Some(base)) => is_there && build == base,
+            _ => false,
         }
+    }
+
+    /// Whether a hunt with this goal need not make it, since only gates have met the finding, and each has
+    /// inherited it. Its failures would otherwise be run again by every later gate.
+    pub fn is_needless_for(&self, goal: &Goal) -> bool {
+        !self.sources.is_empty()
+            && self.sources.keys().all(|name| self.is_answered_for(name, goal, false))
     }
 
     /// Takes in the user's own fix, which has passed all its failures.

@@ -1,15 +1,19 @@
-//! What a declaration or `--ignore` is worth in a comparison with a base.
+//! What is known of a base's bugs before a comparison: from earlier hunts, declarations and `--ignore`.
 //!
-//! The bug's own plan decides. If that shows it on the base, it is an old bug, and hides no look-alike from
-//! the comparison. If it shows it only on the change, the user has knowingly accepted a new bug.
+//! Nothing is taken on trust. The bug's own plan decides. If that shows it on the base, it is an old bug, and
+//! hides no look-alike from the comparison. If it shows it only on the change, the user has knowingly accepted
+//! a new bug.
 
 use crate::show::note;
 use anyhow::Result;
 use reprise_campaign::{Goal, IgnoredFinding, Profile, State, StoredFinding};
 use reprise_driver::runner::{BuildId, Run};
-use reprise_driver::triage::{Change, FailureType, FindingId, Known, Receipt, reproduce};
-use reprise_plan::{DeclaredBug, Plan};
+use reprise_driver::triage::{
+    Change, FailureType, FindingId, Known, Receipt, TriageError, reproduce,
+};
+use reprise_plan::{Catalog, DeclaredBug, FailureKind, Plan};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// A receipt that none of the last so many comparisons of its symptom has used is forgotten.
 const COMPARISONS_MAX: usize = 64;
@@ -43,6 +47,46 @@ pub fn known_bugs(
         known.extend(on_base.map(|on_base| Known { bug: ignored.bug.clone(), on_base }));
     }
     Ok(known)
+}
+
+/// The symptoms that earlier hunts have shown the base to have. Also whether it has been the base of a gate
+/// with this profile, so that its common violations are among those.
+pub fn symptoms_of_base(
+    state: &State,
+    goal: &Goal,
+    system: &Catalog,
+    (change, base): (Change<'_>, &BuildId),
+) -> Result<(BTreeSet<FailureType>, bool)> {
+    let mut campaigns = state.campaigns()?;
+    campaigns.retain(|campaign| campaign.catalog.is_of_same_system(system));
+    let (mut symptoms, mut of_other_bases) = (BTreeSet::new(), BTreeSet::new());
+    for StoredFinding { finding, campaign, build_id, .. } in state.latest_findings()? {
+        if campaigns.iter().all(|own| own.id != campaign) {
+            continue;
+        }
+        let compared_with = finding.attribution.as_ref().and_then(|found| found.base.as_ref());
+        if build_id == *base || (finding.is_inherited() && compared_with == Some(base)) {
+            symptoms.insert(finding.failure_type);
+        } else if finding.is_inherited() && finding.failure_type.kind == FailureKind::Violation {
+            of_other_bases.insert(finding.failure_type);
+        }
+    }
+    for symptom in &of_other_bases - &symptoms {
+        match change.base_still_shows(&symptom, &earlier_receipts(state, goal, &symptom)?) {
+            // No verdict rests on this list, so what is found within the budget will do.
+            Err(TriageError::Stopped) => break,
+            shows => symptoms.extend(shows?.then_some(symptom)),
+        }
+    }
+    let profile = Profile::digest(&goal.profile);
+    let earlier = campaigns.into_iter().map(|campaign| campaign.goal).find(|earlier| {
+        earlier.base.as_ref() == Some(base)
+            && Profile::digest(&earlier.profile) == profile
+            && earlier.reporting().properties == goal.reporting().properties
+    });
+    let is_known = earlier.is_some();
+    symptoms.extend(earlier.into_iter().flat_map(|earlier| earlier.gate.symptoms));
+    Ok((symptoms, is_known))
 }
 
 /// The receipts that earlier comparisons have given to this symptom, the latest first. A plan from another

@@ -103,19 +103,14 @@ pub fn prepare(
         }
     }
 
-    let mut runner = Runner::new(head);
-    let seeds = goal.seeds.numbers().start..u64::MAX;
-    let plans = seeds.map_while(|seed| goal.plan(&mut runner, Seed(seed)).ok());
-    let mut symptoms = change.common_violations(plans).context("--base: cannot run the base")?;
-    // A standing hunt or an earlier gate may have met rarer ones. What another base has says nothing of this one.
-    for stored in state.latest_findings()? {
-        let compared_with =
-            stored.finding.attribution.as_ref().and_then(|found| found.base.as_ref());
-        let is_inherited = stored.finding.is_inherited() && compared_with == Some(base.id());
-        let is_of_base = stored.build_id == *base.id() || is_inherited;
-        if is_of_base && state.campaign(stored.campaign)?.catalog.is_of_same_system(&of_head) {
-            symptoms.insert(stored.finding.failure_type);
-        }
+    let (mut symptoms, is_known) =
+        known::symptoms_of_base(state, goal, &of_head, (change, base.id()))?;
+    if !is_known {
+        let mut runner = Runner::new(head);
+        let seeds = goal.seeds.numbers().start..u64::MAX;
+        let plans = seeds.map_while(|seed| goal.plan(&mut runner, Seed(seed)).ok());
+        symptoms =
+            change.common_violations(symptoms, plans).context("--base: cannot run the base")?;
     }
     let has_property =
         |catalog: &Catalog, name: &String| catalog.properties.iter().any(|(own, _)| own == name);

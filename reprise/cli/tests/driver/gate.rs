@@ -301,3 +301,24 @@ fn a_summary_counts_inherited_findings_that_are_listed_as_one() {
     let passed = workdir.json(0, hunt);
     assert!(origins(&passed).iter().all(|&it| it == "inherited"), "{passed:#}");
 }
+
+#[test]
+fn later_gates_keep_an_inherited_bugs_name_and_run_none_of_its_failures_again() {
+    let workdir = Workdir::new();
+    let gate = |number: u64, bugs: &[&str]| {
+        let edit = format!("# edit {number}");
+        workdir.plant("base", &[bugs, &[&edit]].concat());
+        let head = workdir.plant("head", &[bugs, &[&edit, "# and another"]].concat());
+        let seeds = format!("--seeds {}..{}", 20 * number, 20 * number + 20);
+        workdir.json(0, &format!("hunt {head} --base ./base {seeds} -j2"))
+    };
+    let first = gate(0, &[OLD]);
+    for number in 1..4 {
+        let later = gate(number, &[OLD]);
+        assert_eq!(later["findings"][0]["id"], first["findings"][0]["id"]);
+        assert!(list(&later["rechecks"]).is_empty(), "{:#}", later["rechecks"]);
+    }
+    // Once the base has the fix, those failures may show a bug that was listed with the old one.
+    let recheck = gate(4, &[])["rechecks"][0].take();
+    assert!(number(&recheck["rerun"]) > 20 && recheck["rerun"] == recheck["recorded"], "{recheck}");
+}

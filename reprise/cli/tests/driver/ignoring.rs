@@ -171,11 +171,10 @@ fn an_ignored_bug_that_becomes_far_likelier_is_not_called_introduced() {
         let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
         format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
     };
-    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 20)))["findings"][0]["id"].take();
+    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 50)))["findings"][0]["id"].take();
     let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    // It is listed for a veto, or for missing a probe that its few failures had in common.
     let listed = &later["findings"][0];
-    assert!(listed["origin"] != "introduced" && listed["set_apart"].is_string(), "{later}");
+    assert!(listed["origin"] == "undecided" && listed["set_apart"].is_string(), "{listed:#}");
 }
 
 #[test]
@@ -184,13 +183,17 @@ fn a_bug_that_several_families_of_fault_reach_is_listed_for_each_and_passes_once
     workdir.profile("bug.toml", &["bug_no_resend"]);
     let mut hunt = "hunt --build CLEAN --profile bug.toml --seeds 0..200 -j2".to_string();
     let mut answer = workdir.json(1, &hunt);
-    // The families are restarts, stalls, network faults and `buggify!` sites.
-    for _ in 0..4 {
-        if answer["verdict"] == "failed" {
-            hunt += &format!(" --ignore {}", text(&answer["findings"][0]["id"]));
-            let reply = workdir.run(&format!("{hunt} --json"));
-            answer = reply.json(reply.status());
-        }
+    while answer["verdict"] == "failed" {
+        hunt += &format!(" --ignore {}", text(&answer["findings"][0]["id"]));
+        let reply = workdir.run(&format!("{hunt} --json"));
+        answer = reply.json(reply.status());
+        // Each listing must be for a family that no earlier one has.
+        let report = workdir.run("report").text(0);
+        let filters = report.split("known by its wording; ").skip(1);
+        let families =
+            Vec::from_iter(filters.filter_map(|filter| filter.split([';', '\n']).next()));
+        let (last, earlier) = families.split_last().unwrap();
+        assert!(!earlier.contains(last) && families.len() <= 3, "{families:?}");
     }
     assert!(answer["verdict"] == "passed" && number(&answer["ignored_alike"]) > 50, "{answer}");
 }
@@ -214,7 +217,11 @@ fn a_new_and_common_bug_is_not_taken_for_another_way_to_the_ignored_one() {
     let known = find_the_late_copy(&workdir);
     let hunt = plant_a_common_twin(&workdir, &known);
     let both = workdir.json(1, &format!("{hunt} --ignore {}", text(&known["id"])));
-    assert!(text(&both["findings"][0]["set_apart"]).starts_with("unlike"), "{both:#}");
+    assert!(
+        text(&both["findings"][0]["set_apart"]).contains("it needs no"),
+        "{:#}",
+        both["findings"][0]
+    );
 }
 
 #[test]
@@ -245,7 +252,8 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
     workdir.json(0, &hunt);
 
     workdir.write("bugs.toml", &profile);
-    assert!(text(&workdir.json(1, &hunt)["findings"][0]["set_apart"]).starts_with("unlike"));
+    let listed = workdir.json(1, &hunt)["findings"][0].take();
+    assert!(text(&listed["set_apart"]).contains("it needs no"), "{listed:#}");
 }
 
 #[test]

@@ -808,6 +808,17 @@ fn a_known_failure_of_another_profile_is_run_only_as_fitted_to_this_one() {
 
 #[test]
 fn an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
+    assert_eq!(hunt_once_the_twin_is_gone(20), (0, "inherited".into()));
+}
+
+/// The old bug has become 500 times as likely, and a twin that was only made rarer would give the same runs.
+#[test]
+fn a_twin_that_is_gone_is_undecided_while_the_old_bug_is_far_likelier_than_on_the_base() {
+    assert_eq!(hunt_once_the_twin_is_gone(10_000), (1, "undecided".into()));
+}
+
+/// Its status and its first finding's origin. On the base, one in so many of the twin's lots failed.
+fn hunt_once_the_twin_is_gone(one_in_on_base: u64) -> (i32, String) {
     let workdir = Workdir::new();
     let hunt = |name, one_in| {
         let bugs = [("0..5000", 1), ("5000..10000", one_in)]
@@ -815,7 +826,7 @@ fn an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
         let bugs = [&*bugs[0], &bugs[1], "# declares the stale read of lot 0"];
         format!("hunt {} --seeds 0..9 -j2", workdir.plant(name, &bugs))
     };
-    let [_, head, later] = [hunt("base", 20), hunt("head", 1), hunt("later", 20)];
+    let [_, head, later] = [hunt("base", one_in_on_base), hunt("head", 1), hunt("later", 20)];
     workdir.json(1, &format!("{head} --base ./base"));
     // The twin is given one of its failing plans that the old bug's rare half will fail too.
     let rare = workdir.plant("rare", &["5000..10000/20/fresh_reads/stale/A reply is old."]);
@@ -824,5 +835,6 @@ fn an_old_bug_that_happens_to_fail_its_twins_plan_fails_no_hunt() {
     let plan = workdir.read(text(&rare["findings"][0]["plan"])).replace('\'', "''");
     let edit = format!("json_set(finding, '$.plan', json('{plan}'))");
     edit_results(&workdir, &format!("UPDATE findings SET finding = {edit}"));
-    workdir.json(0, &later);
+    let reply = workdir.run(&format!("{later} --json"));
+    (reply.status(), text(&reply.json(reply.status())["findings"][0]["origin"]).into())
 }

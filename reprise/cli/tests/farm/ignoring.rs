@@ -39,6 +39,11 @@ fn a_farm_judges_a_change_against_its_base() {
     // The base breaks the same property, so the change is held up, and not blamed.
     assert!(new["origin"] == "undecided" && new["comparison"]["failed_on_base"] == 0, "{new:#}");
     workdir.json(0, &format!("replay {} --build CLEAN", text(&new["plan"])));
+
+    let sound = "hunt --properties fresh_reads --seeds 0..200 --build BUGGY --base CLEAN";
+    let new = cluster.json(1, sound)["findings"][0].take();
+    assert_eq!(new["origin"], "introduced", "{new:#}");
+    workdir.json(0, &format!("replay {} --build CLEAN", text(&new["plan"])));
 }
 
 const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is old.";

@@ -66,6 +66,6 @@ pub use verify::deleted_check::deleted_check;
 pub use verify::same_conduct::has_same_conduct;
 pub use verify::unformatted;
 pub use verify::{
-    Counterexample, OtherBug, Seeds, Source, Tally, Unswept, Verdict, Verification, verify,
+    Counterexample, OtherBug, Seeds, Source, Step, Tally, Unswept, Verdict, Verification, verify,
 };
 pub use wording::Wording;

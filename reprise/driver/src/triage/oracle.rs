@@ -2,8 +2,8 @@
 //! one.
 
 use crate::runner::{Build, BuildId, Run, RunError, Runner};
-use crate::triage::Allowance;
 use crate::triage::parallel::{Batch, RunMode, on_threads};
+use crate::triage::{Allowance, Step};
 use reprise_plan::{Catalog, FunctionShape, Plan};
 use std::sync::{Arc, Mutex};
 
@@ -40,6 +40,9 @@ pub trait Oracle: Sync {
     fn functions(&self, _detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         Ok(Vec::new())
     }
+
+    /// Is told of each step of a verification as that begins, so that it can show the time left.
+    fn begin(&self, _step: Step) {}
 
     /// Whether its jobs would otherwise be idle, so that runs which may never be needed cost nothing.
     fn has_jobs_to_itself(&self) -> bool {

@@ -65,9 +65,12 @@ fn one_failure_of_a_new_bug_is_found_among_those_of_an_old_one_in_the_same_words
         plans.extend(new.next());
         let found = unexcused(Change { base: &base, head: &head }, &plans).unwrap();
         assert_eq!(found.place, count);
-        // Some variations lose the wipe, and then meet the old bug on both builds.
-        let (origin, doubt) = (found.attribution.origin, found.attribution.doubt);
-        assert!(origin == BugOrigin::Introduced || doubt == Some(Doubt::BaseFailsToo));
+        assert_eq!(
+            found.attribution.origin,
+            BugOrigin::Introduced,
+            "{edit}: {}",
+            found.attribution
+        );
         assert_eq!(head.culprit(&found.shrunk.unwrap().plan), Some(Bug::BadSnapshot));
     }
 }
@@ -334,10 +337,10 @@ fn a_new_bug_is_not_hidden_by_plans_that_name_what_the_change_added() {
         [&[Bug::OldLease][..], &[Bug::OldLease, Bug::BadSnapshot]].map(|bugs| {
             let mut head = named(bugs, USUAL, &["gossip"]);
             head.catalog.settings[1].max = 999;
-            new_bug_among(&base, &head, edit).is_some()
+            new_bug_among(&base, &head, edit)
         })
     });
-    assert_eq!(found, [[false, true]; 4]);
+    assert_eq!(found, [[None, Some(BugOrigin::Introduced)]; 4]);
 }
 
 #[test]

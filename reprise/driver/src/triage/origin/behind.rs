@@ -1,25 +1,47 @@
 //! Finds the failures that a run's first one hides. A run ends at a violation unless its plan ignores that.
 
-use super::Change;
 use super::lenient::Lenient;
+use super::{Change, Receipt};
 use crate::runner::{Run, RunError};
-use crate::triage::parallel::each_on_threads;
+use crate::triage::known_bug::has_symptom;
+use crate::triage::parallel::{RunMode, each_on_threads, run_until};
+use crate::triage::vary::reroll;
 use crate::triage::{FailureType, Oracle, TriageError};
 use reprise_plan::{FailureKind, IgnoredSymptom, Plan, Violation};
 use std::collections::BTreeSet;
 
 /// The base runs so many seeds at a time, until they show nothing new.
 const SEEDS_PER_ROUND: usize = 8;
+/// It gets so many runs to show a symptom that an earlier base had.
+const TRIES_MAX: usize = 16;
 
 impl Change<'_> {
-    /// The violations that the base has under many of these plans. A hunt of the change must go past those,
-    /// or they would end its runs before any new bug.
+    /// Whether the base still shows a symptom under the plans of its earlier receipts, in a few tries.
+    pub fn base_still_shows(
+        &self,
+        symptom: &FailureType,
+        receipts: &[Receipt],
+    ) -> Result<bool, TriageError> {
+        // Those with a filter are shrunk, and so are cheap and seldom depend on luck.
+        let (shrunk, whole): (Vec<_>, Vec<_>) =
+            receipts.iter().partition(|receipt| receipt.bug.is_some());
+        let plans = Vec::from_iter(shrunk.into_iter().chain(whole).map(|receipt| &receipt.plan));
+        let rerolled = plans.iter().cycle().zip(0..).map(|(plan, luck)| reroll(plan, luck));
+        let tries = plans.iter().map(|&plan| plan.clone()).chain(rerolled).take(TRIES_MAX);
+        let is_its = |run: &Run| has_symptom(run, symptom);
+        let tries = Vec::from_iter(tries);
+        let runs = run_until(&Lenient(*self), &tries, RunMode::Once, |_, run| is_its(run))?.runs;
+        Ok(runs.iter().flatten().any(is_its))
+    }
+
+    /// Adds to the `common` violations those that the base has under many of these plans. A hunt of the change
+    /// must go past them, or they would end its runs before any new bug.
     pub fn common_violations(
         &self,
+        mut common: BTreeSet<FailureType>,
         mut plans: impl Iterator<Item = Plan>,
     ) -> Result<BTreeSet<FailureType>, TriageError> {
         let base = Lenient(*self);
-        let mut common = BTreeSet::new();
         loop {
             let round = Vec::from_iter(plans.by_ref().take(SEEDS_PER_ROUND));
             let known = common.len();

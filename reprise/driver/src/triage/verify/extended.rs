@@ -14,7 +14,7 @@ use super::aims::{Sweep, near_catches};
 use super::comparison::{Comparison, Observed, Trial};
 use super::queue::{Queue, run_ahead};
 use super::unchecked::UnmadeChecks;
-use super::{Counterexample, Seeds, Source, Unswept, Verdict, Verification};
+use super::{Counterexample, Seeds, Source, Step, Unswept, Verdict, Verification};
 use crate::runner::Run;
 use crate::triage::oracle::Checking;
 use crate::triage::parallel::run_all;
@@ -97,9 +97,14 @@ impl<'a> ExtendedSearch<'a> {
             parents.zip(0..).take(STRETCHED_MAX.min(trials.len())).map(|(parent, n)| {
                 with_capped_load(stretch(&parent.plan, after.catalog(), n), &trials[0].plan)
             });
+        let begin = |place, runs_max, events_max| after.begin(Step { place, runs_max, events_max });
+        begin(1, Some(STRETCHED_MAX.min(trials.len())), Some(EVENTS_MAX));
         self.seen.stretched = self.try_plans(Source::Stretched, Queue::new(stretched), false)?;
+        begin(2, None, Some(EVENTS_MAX));
         let reaimed = Queue::new(near_catches(trials));
         self.seen.stretched += self.try_plans(Source::Reaimed, reaimed, false)?;
+        let fresh_max = seeds.fresh.size_hint().1;
+        begin(3, seeds.recorded.size_hint().1, None);
         let (mut recorded, mut fresh) = (Queue::new(seeds.recorded), Queue::new(seeds.fresh));
         // A few long seeds would leave most jobs idle.
         if after.jobs() >= JOBS_PER_ROUND && self.seen.verdict != Verdict::NotFixed {
@@ -111,6 +116,7 @@ impl<'a> ExtendedSearch<'a> {
         {
             self.hold_against(Verdict::Inconclusive, Source::Recorded, plan, run);
         }
+        begin(4, fresh_max, Some(EVENTS_MAX));
         let fresh = self.try_plans(Source::Seed, fresh, false)?;
         self.seen.seeds = self.seen.rerun + fresh;
         if self.seen.verdict == Verdict::Fixed {
@@ -137,6 +143,7 @@ impl<'a> ExtendedSearch<'a> {
             self.give_up(Unswept::Calls(sweep.len()));
             return Ok(());
         }
+        after.begin(Step { place: 5, runs_max: None, events_max: Some(sweep.events) });
         self.try_all(sweep.plans())
     }
 

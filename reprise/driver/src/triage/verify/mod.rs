@@ -110,6 +110,29 @@ pub enum Verdict {
     Inconclusive,
 }
 
+/// A part of a verification. It ends once the new build has made so many runs or events, if not sooner.
+#[derive(Clone, Copy, Debug)]
+pub struct Step {
+    /// Its place among the [`Step::NAMES`].
+    pub place: usize,
+    /// The most runs, if that is known.
+    pub runs_max: Option<usize>,
+    /// The most events.
+    pub events_max: Option<u64>,
+}
+
+impl Step {
+    /// What each step runs, in their order.
+    pub const NAMES: [&str; 6] = [
+        "variations",
+        "longer faults",
+        "other aims",
+        "recorded failures",
+        "fresh seeds",
+        "each count of calls",
+    ];
+}
+
 /// Why a sweep was not made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Unswept {
@@ -239,6 +262,9 @@ pub fn verify(
 
 fn run_variations(comparison: &mut Comparison<'_>, most: usize) -> Result<(), TriageError> {
     let mut population = Population::new(comparison);
+    // The events are counted over both builds.
+    let events_max = Some(EVENTS_MAX / if comparison.before.is_some() { 2 } else { 1 });
+    comparison.after.begin(Step { place: 0, runs_max: Some(most), events_max });
     loop {
         let (seen, tried) = (comparison.weigh(), comparison.variations());
         let catches = seen.before.as_ref().map_or(0, |before| before.failed);

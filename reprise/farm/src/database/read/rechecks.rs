@@ -147,6 +147,7 @@ pub(crate) fn due_rechecks(
     if let Some(source) = source.as_ref().filter(|_| goal.recheck && !is_standing) {
         colleagues::add_spot_checks(sql, (owner, submission), (source, ancestry), &mut due)?;
     }
+    due.first.retain(|due| !due.task.as_ref().is_ok_and(|task| task.is_needless_for(goal)));
     RecheckTask::share_budget(due.first.iter_mut().flat_map(|due| &mut due.task), goal);
     Ok(due)
 }
