@@ -116,9 +116,17 @@ impl UsualReplies {
             return Likeness::Unreadable;
         }
         let (mut noise, mut has_fixed_word) = (0, false);
+        // The last token's place, if it was a number that varies, and that of a word that is due.
+        let (mut list, mut awaited) = (None, None);
         for (name, token) in self.placed(bytes) {
             has_fixed_word |= self.fixed_words.contains(&token.text);
-            let place = self.places.get(&name);
+            let is_number = !matches!(token.kind, Kind::Word | Kind::End);
+            let mut place = awaited.take().or(self.places.get(&name));
+            // A list of numbers has grown, and has pushed back the word that follows it.
+            if is_number && list.is_some() && place.is_some_and(Place::is_only_fixed_words) {
+                (awaited, place) = (place, list);
+            }
+            list = place.filter(|place| is_number && place.numbers.is_none());
             let is_usual = match place.filter(|place| !place.is_only_an_end()) {
                 Some(place) => place.admits(&token, is_judged),
                 // It is longer than the trial's replies, as when a list has grown.
@@ -181,6 +189,10 @@ impl Place {
 
     fn is_only_an_end(&self) -> bool {
         self.kinds.iter().all(|&kind| kind == Kind::End)
+    }
+
+    fn is_only_fixed_words(&self) -> bool {
+        self.words.is_some() && self.kinds.iter().all(|&kind| kind == Kind::Word)
     }
 
     fn choices(&self, kind: Kind) -> &Option<BTreeSet<String>> {
@@ -341,6 +353,13 @@ mod tests {
         let usual = usual(|_, count, _| http("Wed, 01 Jan", &format!("items [{count}] end")));
         assert_eq!(is_familiar(&usual, http("Thu, 02 Feb", "items [1234] end")), [true, true]);
         assert_eq!(is_familiar(&usual, http("Wed, 01 Jan", "items [1,2,3,4,5] end")), [true, true]);
+        for broken in ["items [1,2]", "items [1,2] failed", "items [1,-1] end"] {
+            assert_eq!(
+                is_familiar(&usual, http("Wed, 01 Jan", broken)),
+                [false, false],
+                "{broken}"
+            );
+        }
         let refusal = http("Wed, 01 Jan", "items [12] end").replace("200 OK", "429 Later");
         assert_eq!(is_familiar(&usual, refusal), [false, false]);
     }
