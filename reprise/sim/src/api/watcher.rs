@@ -110,9 +110,6 @@ pub trait Watcher {
     /// Called with each node's state between handlers: after each fault and boot, and periodically.
     fn sampled(&mut self, _nodes: &[Condition], _survival: Survival) {}
 
-    /// Follows each such call, with a way to read a node's [status](crate::System::status).
-    fn described(&mut self, _status: &dyn Fn(NodeId) -> Option<String>) {}
-
     /// The step of the runbook that is now under way, with its target.
     fn operating(&mut self, _step: Option<(&'static str, NodeId)>) {}
 

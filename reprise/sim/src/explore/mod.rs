@@ -3,7 +3,7 @@
 //!
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
-//! `precedents` varies the plans of earlier bugs, and `states` tells which states a run rested in.
+//! `precedents` varies the plans of earlier bugs.
 
 mod census;
 mod cues;
@@ -17,7 +17,6 @@ mod shared_sites;
 mod shares;
 mod size;
 mod specialists;
-mod states;
 mod strategy;
 
 pub(crate) use specialists::SPECIALISTS;

@@ -4,7 +4,7 @@
 
 use super::repair::{cap, repair};
 use crate::Rng;
-use crate::expand::{Moment, Mutator, Standing, Stepper};
+use crate::expand::{Moment, Mutator, Stepper};
 use crate::profile::Rules;
 use reprise_plan::{Action, Catalog, Chance, FaultKind, Plan, PlanError, Seed, Span, Target};
 
@@ -38,11 +38,11 @@ pub(super) fn varied(
     let mut mutator = Mutator::new(rules, catalog, Seed(rng.next_u64()), Some(&parent));
     let moment = Moment::plain(turning_point(&mut mutator), mutator.any_node());
     mutator.read_after_write_from(moment.at);
-    let (unknown, way) = (Standing::default(), rng.below(100));
+    let way = rng.below(100);
     let mut plan = if way < INSERTED_PERCENT {
-        Stepper::new(mutator, moment.at, &unknown).insert_into(&parent)
+        Stepper::new(mutator, moment.at).insert_into(&parent)
     } else if way < INSERTED_PERCENT + CONTINUED_PERCENT {
-        Stepper::new(mutator, moment.at, &unknown).go_on(1)
+        Stepper::new(mutator, moment.at).go_on(1)
     } else if rng.percent(40) {
         mutator.small_mutation(&moment)
     } else {

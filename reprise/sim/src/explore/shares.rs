@@ -5,7 +5,7 @@
 //! that, and none gets more than double. So results move the shares, and starve nobody. The range
 //! is narrow because new features are only a rough guide to bugs.
 
-use super::specialists::{FOR_LONG_HUNTS, FOR_RUNBOOKS, FOR_SAFETY, FOR_SERVICE, SPECIALISTS};
+use super::specialists::{FOR_RUNBOOKS, FOR_SAFETY, FOR_SERVICE, SPECIALISTS};
 use crate::profile::Rules;
 use crate::{AVAILABILITY, Rng};
 use reprise_plan::{Catalog, FaultKind};
@@ -93,8 +93,7 @@ impl Shares {
                 _ => base,
             };
             // One that only some kinds of system use leaves the luck of the others alone.
-            let begins_late = share + base == 0 || it.name == FOR_LONG_HUNTS;
-            let spent = if begins_late { Spent::default() } else { Spent::new(rng) };
+            let spent = if share + base == 0 { Spent::default() } else { Spent::new(rng) };
             Account { base, factor_percent: 100, spent, recent_cost: 0, recent_reward: 0 }
         });
         Shares { accounts: accounts.collect(), runs: 0, planned }
@@ -107,10 +106,8 @@ impl Shares {
     }
 
     /// The specialist that is furthest behind its share, unless all are switched off.
-    pub fn next(&self, usual_cost: u64, is_long_hunt: bool) -> Option<usize> {
-        let has_begun = |place: usize| is_long_hunt || SPECIALISTS[place].name != FOR_LONG_HUNTS;
-        let accounts = self.accounts.iter().enumerate();
-        let enabled = accounts.filter(|&(place, account)| account.base > 0 && has_begun(place));
+    pub fn next(&self, usual_cost: u64) -> Option<usize> {
+        let enabled = self.accounts.iter().enumerate().filter(|(_, account)| account.base > 0);
         enabled
             .min_by_key(|(_, it)| it.spent.place(usual_cost, it.share()))
             .map(|(specialist, _)| specialist)
@@ -180,7 +177,7 @@ mod tests {
             Shares { accounts: bases.iter().map(account).collect(), runs: 0, planned: 0 };
         let mut runs = vec![0; bases.len()];
         for _ in 0..20_000 {
-            let specialist = shares.next(5_000, true).unwrap();
+            let specialist = shares.next(5_000).unwrap();
             runs[specialist] += 1;
             shares.charge(specialist, 5_000);
             shares.reward(specialist, u64::from(specialist == 0));

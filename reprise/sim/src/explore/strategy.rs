@@ -9,8 +9,7 @@ use super::hidden_damage::{self, Leads};
 use super::precedents;
 use super::shares::{Shares, Spent};
 use super::size::UsualSize;
-use super::specialists::{Context, FOR_LONG_HUNTS, SPECIALISTS};
-use super::states::Fields;
+use super::specialists::{Context, SPECIALISTS};
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
@@ -25,9 +24,6 @@ const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
 /// after this many runs of the whole hunt, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 30;
-
-/// Abstract states cost time to read and seldom lead to a shallow bug, so they wait for so many runs.
-const RUNS_BEFORE_STATES: u64 = 500;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
@@ -68,7 +64,6 @@ pub(super) struct Strategy {
     catalog: Catalog,
     rng: Rng,
     features: FeatureMap,
-    fields: Fields,
     leads: Leads,
     /// The profile's, and then its variants'.
     families: Vec<Family>,
@@ -94,7 +89,6 @@ impl Strategy {
             usual_size: UsualSize::new(&rules, &catalog),
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
-            fields: Fields::default(),
             leads: Leads::default(),
             runs: 0,
             hunt_runs: 0,
@@ -131,17 +125,15 @@ impl Strategy {
     /// If the specialist has nothing to work on, its turn is spent on a random plan, which may give
     /// it something.
     fn take_turn(&mut self) -> (Plan, Turn) {
-        let (hunt_runs, is_long_hunt) = (self.hunt_runs.max(self.runs), self.is_long_hunt());
+        let hunt_runs = self.hunt_runs.max(self.runs);
         let Strategy { rules, catalog, rng, features, families, runs, usual_cost, .. } = self;
         let enabled = (0..families.len()).filter(|&it| families[it].share > 0);
         let place = |&it: &usize| families[it].spent.place(*usual_cost, families[it].share);
         let family = enabled.min_by_key(place).unwrap_or(0);
         let early = u64::from(RUNS_AT_HALF_RANDOM);
         let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + hunt_runs) < early;
-        let specialist = families[family]
-            .specialists
-            .next(*usual_cost, is_long_hunt)
-            .filter(|_| family > 0 || !is_random);
+        let specialist =
+            families[family].specialists.next(*usual_cost).filter(|_| family > 0 || !is_random);
         let (rules, features) = match family.checked_sub(1) {
             Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
             None => (&*rules, features),
@@ -151,11 +143,6 @@ impl Strategy {
         let made_by = specialist.filter(|_| plan.is_some());
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
         (plan, Turn { family, specialist, made_by, shared_by: 1 })
-    }
-
-    fn is_long_hunt(&self) -> bool {
-        let named = self.rules.guided.shares.get(FOR_LONG_HUNTS);
-        named.map_or(self.hunt_runs.max(self.runs) >= RUNS_BEFORE_STATES, |&share| share > 0)
     }
 
     fn charge(&mut self, turn: Turn, events: u64) {
@@ -199,7 +186,6 @@ impl Strategy {
     ) -> Result<(Outcome, RunFeatures), PlanError> {
         let mut signals = self.rules.guided.signals.clone();
         signals.retain(|&signal| signal != Signal::Removed);
-        signals.retain(|&signal| signal != Signal::Facts || self.is_long_hunt());
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         extractor.list_visits(std::mem::take(&mut self.features.census.is_due));
@@ -220,7 +206,7 @@ impl Strategy {
 
     /// Learns from a run that passed. Returns the features that no earlier run had shown. The
     /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
-    pub fn learn(&mut self, candidate: Candidate, mut seen: RunFeatures, _: &Outcome) -> Vec<u64> {
+    pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures, _: &Outcome) -> Vec<u64> {
         self.runs += 1;
         let plan = Rc::new(candidate.plan);
         if candidate.follows_lead {
@@ -233,7 +219,6 @@ impl Strategy {
         self.features.cues.add(seen.cues);
         self.features.sites.add(seen.sites);
         self.features.settled = seen.settled;
-        seen.hits.extend(seen.trail.into_iter().flat_map(|trail| trail.finish(&mut self.fields)));
         let new = self.features.add(&plan, seen.hits, &mut self.rng);
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {
             // A new feature is worth less the more of its kind there are.

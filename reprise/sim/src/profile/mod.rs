@@ -238,8 +238,6 @@ pub(crate) enum Signal {
     CallSites,
     /// Some step of the runbook brought a marker that its run had not shown outside a step.
     Steps,
-    /// The run came to rest with some facts about the nodes' statuses, such as one being ahead.
-    Facts,
 }
 
 impl Rules {

@@ -279,7 +279,6 @@ impl Simulation<'_, '_> {
             if self.world.now >= self.world.next_sample {
                 let (processes, names) = (&*self.processes, self.world.hooks.spec.roles);
                 self.world.sample_nodes(|node| processes.roles(node, names));
-                self.world.recorder.watcher.described(&|node| processes.status(node));
             }
         }
     }

@@ -15,7 +15,7 @@ mod reflexes;
 mod shapes;
 mod steps;
 
-pub(crate) use steps::{Nodes, Standing, Stepper};
+pub(crate) use steps::Stepper;
 
 use super::Expansion;
 use crate::profile::{Range, Rules};

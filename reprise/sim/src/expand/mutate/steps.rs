@@ -21,21 +21,11 @@ const ABSENCES: [FaultKind; 4] = [Crash, PowerLoss, Partition, Pause];
 const LOST_DISKS: [FaultKind; 3] = [Wipe, Rollback, Spare];
 
 /// A bit for each node.
-pub(crate) type Nodes = u32;
-
-/// What is known of the nodes at the moment from which steps go on. It may be nothing.
-#[derive(Default)]
-pub(crate) struct Standing {
-    /// Each set of nodes that have a fact which the others lack.
-    pub classes: Vec<Nodes>,
-    /// Each set of nodes that alone know something, and a time when none of them did.
-    pub witnesses: Vec<(Nodes, Span)>,
-}
+type Nodes = u32;
 
 /// Adds steps to a plan.
 pub(crate) struct Stepper<'a> {
     mutator: Mutator<'a>,
-    standing: &'a Standing,
     now: Span,
 }
 
@@ -87,7 +77,7 @@ fn can_be_open(fault: &Fault) -> bool {
 
 impl<'a> Stepper<'a> {
     /// Keeps what the plan has done before `now`. What is in force then is open.
-    pub fn new(mut mutator: Mutator<'a>, now: Span, standing: &'a Standing) -> Stepper<'a> {
+    pub fn new(mut mutator: Mutator<'a>, now: Span) -> Stepper<'a> {
         let brief = mutator.reaction_time() / 12;
         mutator.keep_until(now.saturating_sub(INSTANT));
         for fault in mutator.plan.faults.iter_mut().filter(|fault| can_be_open(fault)) {
@@ -95,7 +85,7 @@ impl<'a> Stepper<'a> {
                 fault.lasts = OPEN;
             }
         }
-        Stepper { mutator, standing, now }
+        Stepper { mutator, now }
     }
 
     /// Takes at least `least` steps, and then begins the calm.
@@ -181,13 +171,10 @@ impl<'a> Stepper<'a> {
         nodes.iter().take(count as usize).fold(0, |picked, node| picked | 1 << node.0)
     }
 
-    /// Nodes that have a fact in common or, if no facts are known, a fault. Or else all the others.
+    /// Nodes that have a fault in common, or else all the others.
     fn class(&mut self) -> Nodes {
         let Mutator { plan, rng, .. } = &mut self.mutator;
-        let class = match rng.pick(&self.standing.classes) {
-            Some(&class) => class,
-            None => rng.pick(&plan.faults).map_or(0, named_by),
-        };
+        let class = rng.pick(&plan.faults).map_or(0, named_by);
         if rng.percent(30) { !class } else { class }
     }
 
@@ -383,13 +370,10 @@ impl<'a> Stepper<'a> {
         self.replace_disks(nodes, self.back_to(loss.at))
     }
 
-    /// Removes each witness of something that the other nodes have missed, and brings those back. If
-    /// no facts are known, the witnesses are those that stayed when the others left.
+    /// Removes the nodes that stayed when others left, and so each witness of what those have missed.
+    /// Then it brings those back.
     fn forget(&mut self) -> Option<()> {
-        let (witnesses, since) = match self.mutator.rng.pick(&self.standing.witnesses) {
-            Some(&known) => known,
-            None => self.earlier_fault(Some(&ABSENCES)).map(|left| (self.present(), left.at))?,
-        };
+        let (since, witnesses) = (self.earlier_fault(Some(&ABSENCES))?.at, self.present());
         (witnesses != self.all()).then_some(())?;
         if self.mutator.rng.percent(75) {
             self.end(|fault| fault.action.kind() != Spare && named_by(fault) & !witnesses != 0);

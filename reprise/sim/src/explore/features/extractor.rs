@@ -6,7 +6,6 @@ use super::{Detail, Hit, RunFeatures};
 use crate::digest::hash_bytes;
 use crate::expand::{Moment, is_event};
 use crate::explore::cues::Cue;
-use crate::explore::states::Trail;
 use crate::luck::mix;
 use crate::profile::Signal;
 use crate::{Answer, Condition, DiskPoint, Handler, OsShim, Rng, Survival, Watcher};
@@ -85,8 +84,6 @@ impl<'a> Extractor<'a> {
         idle_gap: Span,
     ) -> Extractor<'a> {
         let faults = || plan.faults.iter().filter(|it| is_event(it));
-        let wants_facts = signals.contains(&Signal::Facts);
-        let trail = wants_facts.then(|| Trail::new(plan, catalog.nodes, idle_gap * 3));
         Extractor {
             supervisor,
             catalog,
@@ -115,7 +112,7 @@ impl<'a> Extractor<'a> {
             usual_markers: FxHashSet::default(),
             disk_calls: Vec::new(),
             listed: FxHashSet::with_capacity_and_hasher(2_048, Default::default()),
-            seen: RunFeatures { trail, ..RunFeatures::default() },
+            seen: RunFeatures::default(),
         }
     }
 
@@ -307,7 +304,6 @@ impl Watcher for Extractor<'_> {
             EventKind::Boot => {
                 self.node().booted = handler.number;
                 self.margins.booted(node);
-                self.seen.trail.iter_mut().for_each(|trail| trail.note_boot(node));
                 self.mark(hash_bytes(handler.label.as_bytes()));
             }
             EventKind::Fault => self.happened(hash_bytes(handler.label.as_bytes())),
@@ -456,11 +452,6 @@ impl Watcher for Extractor<'_> {
         let before = self.present.conditions;
         self.present.conditions[..conditions.len()].copy_from_slice(conditions);
         self.note_role_changes(&before, conditions);
-    }
-
-    fn described(&mut self, status: &dyn Fn(NodeId) -> Option<String>) {
-        let events = self.counts(Signal::Facts).then(|| self.cost());
-        self.seen.trail.iter_mut().for_each(|trail| trail.sample(&self.present, events, status));
     }
 }
 

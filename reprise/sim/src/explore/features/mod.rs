@@ -10,12 +10,10 @@ mod margins;
 
 pub(super) use extractor::Extractor;
 
-use super::states::Trail;
-use crate::expand::{Moment, Standing};
+use crate::expand::Moment;
 use crate::profile::Signal;
 use reprise_plan::{NodeId, Span};
 use std::borrow::Cow;
-use std::rc::Rc;
 
 /// What a run showed, apart from its outcome.
 #[derive(Default)]
@@ -30,8 +28,6 @@ pub(super) struct RunFeatures {
     pub leads: Vec<(u64, Moment)>,
     /// How the nodes were at its end.
     pub settled: Option<Moment>,
-    /// The statuses that it showed, if facts are wanted.
-    pub trail: Option<Trail>,
     /// In events.
     pub cost: u64,
 }
@@ -68,8 +64,6 @@ pub(super) enum Detail {
         step: &'static str,
         target: NodeId,
     },
-    /// The run had come to rest.
-    State(Rc<Standing>),
     /// How near the run came to breaking the rule that `measure` is the hash of.
     Margin {
         measure: u64,

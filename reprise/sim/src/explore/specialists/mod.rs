@@ -58,7 +58,6 @@ specialists! {
     comebacks: [8, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
-    rare_states: [90, 0],
     // These are for executables, whose profile gives them shares.
     thread_races: [0, 0],
     site_stalls: [0, 0],
@@ -74,9 +73,6 @@ pub(super) const FOR_SAFETY: [&str; 4] = ["cycles", "regroupings", "held_steps",
 
 /// One that has no share unless the profile allows steps of a runbook.
 pub(super) const FOR_RUNBOOKS: &str = "interrupted_steps";
-
-/// One that begins only once a hunt has had time to find the shallow bugs, unless the profile names it.
-pub(super) const FOR_LONG_HUNTS: &str = "rare_states";
 
 type Propose = fn(&mut Context<'_>) -> Option<Plan>;
 
