@@ -6,7 +6,9 @@ use super::repair::{cap, repair};
 use crate::Rng;
 use crate::expand::{Moment, Mutator, Stepper};
 use crate::profile::Rules;
-use reprise_plan::{Action, Catalog, Chance, FaultKind, Plan, PlanError, Seed, Span, Target};
+use reprise_plan::{
+    Action, Burst, Catalog, Chance, FaultKind, Plan, PlanError, Seed, Span, Target, Window,
+};
 
 /// The share of variations that have no load when the precedent had none.
 const LULLS_PERCENT: u32 = 60;
@@ -62,32 +64,41 @@ fn turning_point(mutator: &mut Mutator<'_>) -> Span {
 }
 
 /// People and the shrinker write long faults and sharp load, where a search has several faults in a
-/// row, bursts and lulls.
+/// row, bursts and lulls. Most bugs need their number of operations, and only few their rate.
 fn fit(mut mutator: Mutator<'_>, catalog: &Catalog, has_lulls: bool) -> Result<Plan, PlanError> {
     let rules = mutator.rules();
     // It may be anything, so no sum of its times is safe before this.
-    cap(&mut mutator.plan.clone(), rules, catalog)?;
-    let Plan { workload, calm_at, .. } = &mutator.plan;
+    let mut capped = mutator.plan.clone();
+    cap(&mut capped, rules, catalog)?;
+    let Plan { workload, calm_at, settings, .. } = &mut mutator.plan;
+    // Its bug showed with the system's defaults, and a search's small sizes are furthest from those.
+    for (name, rule) in rules.settings.iter().filter(|(_, rule)| rule.percent.unwrap_or(100) == 100)
+    {
+        settings.entry(name.clone()).or_insert(rule.range.high);
+    }
     let (calm_at, excess) = (*calm_at, workload.rate.saturating_sub(rules.workload.rate.high));
-    if let Some(mut windows) = workload.only_during.clone() {
-        windows.retain(|window| window.from < calm_at);
-        windows.sort_by_key(|window| window.from);
+    let whole_run = (workload.rate > 0).then_some(Window { from: Span::ZERO, until: calm_at });
+    let mut busy = workload.only_during.clone().unwrap_or(Vec::from_iter(whole_run));
+    let steady = busy.iter().map(|time| Burst::new(time.from, time.until - time.from, excess));
+    let mut too_sharp = Vec::from_iter(steady);
+    let bursts = std::mem::replace(&mut workload.bursts, capped.workload.bursts);
+    too_sharp.extend(bursts.iter().filter(|burst| !workload.bursts.contains(burst)));
+    for load in too_sharp.into_iter().filter(|load| load.at < calm_at && load.shape.is_none()) {
+        mutator.add_load_like(Burst { lasts: load.lasts.min(calm_at - load.at), ..load });
+    }
+    busy.extend(
+        bursts.iter().map(|burst| Window { from: burst.at, until: burst.at + burst.lasts }),
+    );
+    busy.retain(|time| time.from < calm_at);
+    busy.sort_by_key(|time| time.from);
+    // A system that has never served may have nothing to lose.
+    if has_lulls && !busy.is_empty() {
         let mut quiet_from = Span::ZERO;
-        for window in windows {
-            let until = window.until.min(calm_at);
-            let operations = u64::from(excess) * (until - window.from).as_micros() / 1_000_000;
-            if operations > 0 {
-                mutator.add_operations(window.from, operations);
-            }
-            if has_lulls {
-                add_lull(&mut mutator, quiet_from, window.from);
-            }
-            quiet_from = quiet_from.max(until);
+        for time in busy {
+            add_lull(&mut mutator, quiet_from, time.from);
+            quiet_from = quiet_from.max(time.until).max(time.from + rules.bursts.lasts.high);
         }
-        // A system that has never served may have nothing to lose.
-        if has_lulls && quiet_from > Span::ZERO {
-            add_lull(&mut mutator, quiet_from, calm_at);
-        }
+        add_lull(&mut mutator, quiet_from, calm_at);
     }
     mutator.fit_lengths();
     mutator.plan.calm_for = rules.calm;

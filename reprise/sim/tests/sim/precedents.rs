@@ -3,7 +3,7 @@
 use crate::lab::{Lab, Toy};
 use reprise::{Attempt, Inspector, Observation, Profile, Search};
 use reprise_host::{Event, Host, Node, NodeId};
-use reprise_plan::{Action, Plan, SearchStep, Seed, Span, Violation};
+use reprise_plan::{Action, Burst, Plan, SearchStep, Seed, Span, Violation};
 use serde_json::json;
 
 const PROFILE: &str = "only_faults = ['crash', 'wipe', 'rollback', 'partition', 'lull']
@@ -90,8 +90,32 @@ fn a_precedent_keeps_its_long_faults_and_its_lulls_within_the_profile() {
     };
     assert!((7_000..7_020).contains(&total(|action| matches!(action, Action::Partition { .. }))));
     assert_eq!(total(|action| matches!(action, Action::Lull { .. })), 8_900);
-    let [burst] = plan.workload.bursts[..] else { panic!("{plan:?}") };
-    assert!(burst.at == Span::secs(2) && (90..=100).contains(&burst.operations()));
+    assert_eq!(operations_within(&plan, 2_000..2_100), 100);
+}
+
+/// Those of all its bursts, to the nearest twenty. Each must lie within these milliseconds.
+fn operations_within(plan: &Plan, millis: std::ops::Range<u64>) -> u64 {
+    let (bursts, [from, until]) =
+        (&plan.workload.bursts, [millis.start, millis.end].map(Span::millis));
+    assert!(bursts.iter().all(|burst| from <= burst.at && burst.at + burst.lasts <= until));
+    (bursts.iter().map(|burst| burst.operations()).sum::<u128>() as u64 + 10) / 20 * 20
+}
+
+#[test]
+fn a_precedent_keeps_the_operations_of_load_that_the_profile_does_not_allow() {
+    let fitted = |rate, bursts| {
+        let mut plan = precedent();
+        (plan.workload.only_during, plan.workload.rate, plan.workload.bursts) =
+            (None, rate, bursts);
+        search().prepare(SearchStep::Adopt(plan)).unwrap().plan().clone()
+    };
+    let long_burst = fitted(0, vec![Burst::new(Span::secs(3), Span::secs(1), 2_000)]);
+    assert_eq!(operations_within(&long_burst, 3_000..4_000), 2_000);
+    assert!(long_burst.faults.iter().any(|fault| matches!(fault.action, Action::Lull { .. })));
+
+    let steady = fitted(300, Vec::new());
+    let excess = u64::from(300 - steady.workload.rate) * 9;
+    assert!(operations_within(&steady, 0..9_000).abs_diff(excess) <= 20);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 //! step ends it. So what a plan has set up lasts, and phases follow each other in order.
 
 use super::{Mutator, is_event};
+use crate::profile::Rules;
 use reprise_plan::FaultKind::{self, *};
 use reprise_plan::{Action, Burst, Chance, CrashPoint, Fault, NodeId, Pick, Plan, Span, Target};
 
@@ -17,6 +18,8 @@ const MORE_STEPS_PERCENT: u32 = 62;
 const STEPS_MAX: u64 = 12;
 /// The share of mutations that begin by making the cluster forget something.
 const FORGET_PERCENT: u32 = 25;
+/// One stretch of load leaves enough of the profile's bursts for so many.
+const LOADS_PER_PLAN: u32 = 3;
 const ABSENCES: [FaultKind; 4] = [Crash, PowerLoss, Partition, Pause];
 const LOST_DISKS: [FaultKind; 3] = [Wipe, Rollback, Spare];
 
@@ -404,6 +407,23 @@ impl Mutator<'_> {
         let has_room = self.plan.workload.bursts.len() < bursts.count.high as usize;
         let burst = Burst::new(at, lasts, rate.min(rate_max.into()) as u32);
         has_room.then(|| self.plan.workload.bursts.push(burst))
+    }
+
+    /// Adds as many operations as `load` has, and as evenly as the profile allows.
+    pub fn add_load_like(&mut self, load: Burst) {
+        let Rules { bursts, load_windows: windows, .. } = self.rules();
+        let is_modest = windows.percent > 0 && load.rate <= windows.rate.high;
+        let longest = if is_modest { windows.lasts.high } else { bursts.lasts.high };
+        let pieces = load.lasts.as_micros().div_ceil(longest.as_micros().max(1));
+        let pieces = pieces.min((bursts.count.high / LOADS_PER_PLAN).max(1).into());
+        for piece in (0..pieces).filter(|_| load.rate > 0) {
+            let (at, lasts) = (load.at + load.lasts * piece / pieces, load.lasts / pieces);
+            if is_modest && lasts <= longest {
+                self.plan.workload.bursts.push(Burst::new(at, lasts, load.rate));
+            } else {
+                self.add_operations(at, (load.operations() as u64).div_ceil(pieces));
+            }
+        }
     }
 
     /// Ends every fault by the calm. One that is longer than the profile allows is renewed, unless it
