@@ -169,6 +169,9 @@ pub struct IgnoredFinding {
     /// What tells its failures from those of another bug with that symptom.
     #[serde(default)]
     pub bug: KnownBug,
+    /// Whether it is a declared bug whose plan must show it on the build before `bug` excuses anything.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_replay: bool,
     /// The build that first showed it, if that is an earlier one. It lacks any bug that was written since and
     /// looks just like this one, so the failures must be compared with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -196,6 +199,7 @@ impl IgnoredFinding {
             failure_type,
             is_exact: true,
             bug: KnownBug::default(),
+            awaits_replay: false,
             first_build: None,
         }
     }

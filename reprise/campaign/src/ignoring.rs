@@ -7,7 +7,7 @@
 //! it is a failure like any other, and its finding has the plain symptom again.
 
 use crate::guided::failure_id;
-use crate::{Batch, Finding, Goal, Recheck, Totals};
+use crate::{Batch, Finding, Goal, IgnoredFinding, Recheck, Totals};
 use reprise_driver::runner::{Input, Run, RunError, Runner};
 use reprise_driver::triage::{FailureType, KnownBug, Likeness, Witness};
 use reprise_plan::{Catalog, Failure, FailureKind, Plan, Seed};
@@ -82,6 +82,25 @@ impl Goal {
         totals.recheck_cpu += run.cpu * u32::from(self.base.is_some());
     }
 
+    fn run_for_failure(
+        &self,
+        runner: &mut Runner,
+        plan: &Plan,
+        totals: &mut Totals,
+    ) -> Result<Run, RunError> {
+        runner.run(&Input::Plan(plan)).inspect(|run| self.charge_for_failure(run, totals))
+    }
+
+    /// The bugs of those ignored findings that the runner's build has.
+    fn bugs_of<'a>(
+        &self,
+        ignored: impl Iterator<Item = &'a IgnoredFinding>,
+        runner: &Runner,
+        totals: &mut Totals,
+    ) -> Result<Vec<KnownBug>, RunError> {
+        ignored.filter_map(|one| self.bug_of(one, runner.build(), totals).transpose()).collect()
+    }
+
     /// Whether it goes past, not this finding, but an older bug that only a base could tell from it.
     pub(crate) fn ignores_older_twin_of(&self, finding: &Finding) -> bool {
         !finding.told_apart_from().is_empty()
@@ -112,7 +131,8 @@ impl Goal {
         };
         let later = self.ignore.iter().filter(|ignored| !others.contains(&ignored.id));
         let later = later.filter(|ignored| ignored.matches(&failure_type));
-        let later = Vec::from_iter(later.map(|ignored| &ignored.bug));
+        let later = self.bugs_of(later, runner, &mut Totals::default())?;
+        let later = Vec::from_iter(&later);
         let mut run = |plan: &Plan| runner.run(&Input::Plan(plan));
         let mut is_excused = false;
         if !later.is_empty()
@@ -143,25 +163,29 @@ impl Goal {
         let failure_types = self.passed_symptoms().into_iter();
         for failure_type in failure_types.filter(|it| may_show(it) && !self.profile_ignores(it)) {
             let ignored = self.ignore.iter().filter(|it| it.failure_type == *failure_type);
-            let known = Vec::from_iter(ignored.clone().map(|ignored| &ignored.bug));
+            let is_plain = ignored.clone().any(|ignored| ignored.bug == KnownBug::default());
             // Such a failure may take seconds to repeat, and no run could add to its symptom.
-            if failure_type.kind != FailureKind::Violation && known.contains(&&KnownBug::default())
-            {
+            if failure_type.kind != FailureKind::Violation && is_plain {
                 match KnownBug::default().is_only_words(failure_type) {
                     true => totals.ignored_undecided += 1,
                     false => totals.ignored_alike += 1,
                 }
                 continue;
             }
-            let mut run = |plan: &Plan| {
-                runner.run(&Input::Plan(plan)).inspect(|run| self.charge_for_failure(run, totals))
-            };
+            let mut run = |plan: &Plan| self.run_for_failure(runner, plan, totals);
             let Some(witness) = Witness::find(plan, failure_type, &mut run)? else { continue };
             if self.base.is_some() {
                 examined.left_out.push(witness);
                 continue;
             }
-            let likeness = KnownBug::examine(&known, &witness, catalog, run)?;
+            let known = self.bugs_of(ignored.clone(), runner, totals)?;
+            let run = |plan: &Plan| self.run_for_failure(runner, plan, totals);
+            let likeness = match known.is_empty() {
+                true => {
+                    Likeness::Other(Box::new(witness.clone()), "it still fails this build".into())
+                }
+                false => KnownBug::examine(&Vec::from_iter(&known), &witness, catalog, run)?,
+            };
             totals.ignored_alike += u64::from(matches!(likeness, Likeness::Excused(_)));
             totals.ignored_undecided += u64::from(matches!(likeness, Likeness::Undecided));
             let Likeness::Other(other, difference) = likeness else {

@@ -10,6 +10,7 @@
 mod batch;
 mod campaign;
 mod compared;
+mod declared;
 mod error;
 mod excuse;
 mod finding;

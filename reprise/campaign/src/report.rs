@@ -91,7 +91,8 @@ impl Report {
         // A copy is called finished after its results are stored, so this is read before them.
         let origin = state.origin(id);
         state.snapshot(|| {
-            let (campaign, mut tally) = (state.campaign(id)?, state.tally(id)?);
+            let (mut campaign, mut tally) = (state.campaign(id)?, state.tally(id)?);
+            campaign.goal.note_not_reproduced(&tally.totals);
             let (mut findings, earlier_rounds) = (state.findings(id)?, state.earlier_rounds(id));
             let mut rechecked = id;
             for &round in earlier_rounds.iter().flatten().rev() {

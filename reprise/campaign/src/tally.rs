@@ -10,6 +10,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 const NAME_BYTES_MAX: usize = 256;
+/// A farm's worker may name any number, and totals keep so many.
+const DECLARED_BUGS_MAX: usize = 64;
 
 /// What some checked seeds did and cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +54,9 @@ pub struct Totals {
     /// Those that have none, since only its words are known.
     #[serde(default)]
     pub ignored_undecided: u64,
+    /// The declared bugs that were replayed during the search and did not show, each with the reason.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub not_reproduced: BTreeMap<String, String>,
     /// All CPU time: checking, shrinking and the driver's own.
     pub cpu: Duration,
     /// The part spent on shrinking.
@@ -343,6 +348,10 @@ impl Totals {
         self.add_also_ignored_seeds(&other.also_ignored_seeds);
         self.ignored_alike = self.ignored_alike.saturating_add(other.ignored_alike);
         self.ignored_undecided = self.ignored_undecided.saturating_add(other.ignored_undecided);
+        for (name, why) in &other.not_reproduced {
+            self.not_reproduced.insert(shortened(name), shortened(why));
+        }
+        keep_first(&mut self.not_reproduced, DECLARED_BUGS_MAX);
         self.cpu += other.cpu;
         self.shrink_cpu += other.shrink_cpu;
         self.elapsed += other.elapsed;
@@ -378,7 +387,10 @@ impl Totals {
 
 /// A key of [`Totals::also_ignored`]. A farm takes no longer name.
 fn symptom_name(property: &str, symptom: &str) -> String {
-    let name = format!("{property}: {symptom}");
+    shortened(&format!("{property}: {symptom}"))
+}
+
+fn shortened(name: &str) -> String {
     name[..name.floor_char_boundary(NAME_BYTES_MAX)].into()
 }
 

@@ -65,11 +65,20 @@ pub fn ignored_findings(
     Ok(present)
 }
 
-/// Tells a goal what has become of each bug that the build declares, and has it ignore those that remain.
+/// Has a goal ignore the bugs that the build declares. As far as it can, it leaves their replays until a
+/// failure has their symptoms.
+pub fn expect_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
+    let catalog = Runner::new(build).catalog()?;
+    catalog.known_bugs.iter().for_each(|bug| goal.expect_declared(build, &catalog, bug));
+    add_declared_bugs(goal, build, jobs)
+}
+
+/// Tells a goal what has become of each bug that the build declares, unless it knows of that one, and has it
+/// ignore those that remain.
 pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<()> {
     let oracle = jobs.oracle(build)?;
     let mut present = Vec::new();
-    for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build) {
+    for (declared @ DeclaredBug { name, reason, .. }, standing) in standings(&oracle, build, goal) {
         let mut declare = |symptom: &str, not_reproduced| {
             let (id, name, reason) =
                 (FindingId::of_declared(declared, symptom), name.clone(), reason.clone());
@@ -94,19 +103,22 @@ pub fn add_declared_bugs(goal: &mut Goal, build: &Build, jobs: Jobs) -> Result<(
     Ok(())
 }
 
-/// Every hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.
+/// The hunt waits for these, so a few are made at once. Each may use all the jobs for its variations.
 fn standings<'a>(
     oracle: &'a dyn Oracle,
     build: &Build,
+    goal: &Goal,
 ) -> Vec<(&'a DeclaredBug, Result<Standing>)> {
     const AT_ONCE_MAX: usize = 8;
-    let all = &oracle.catalog().known_bugs;
+    let is_new =
+        |bug: &&DeclaredBug| goal.declaration(&FindingId::of_declared(bug, &bug.symptom)).is_none();
+    let all = Vec::from_iter(oracle.catalog().known_bugs.iter().filter(is_new));
     let _spinner = all.first().map(|_| show::spinner("Rechecking", "the declared bugs".into()));
     let shares = all.chunks(all.len().div_ceil(oracle.jobs().min(AT_ONCE_MAX)).max(1));
     std::thread::scope(|scope| {
         let threads = Vec::from_iter(shares.map(|share| {
             scope.spawn(move || {
-                Vec::from_iter(share.iter().map(|it| (it, standing(oracle, build, it))))
+                Vec::from_iter(share.iter().map(|&bug| (bug, standing(oracle, build, bug))))
             })
         }));
         threads.into_iter().flat_map(|it| it.join().expect("it does not panic")).collect()

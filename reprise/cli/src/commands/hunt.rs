@@ -4,7 +4,7 @@ use crate::build_choice::BuildChoice;
 use crate::campaign_choice::{campaign_name, find_local};
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
-use crate::ignored::{add_declared_bugs, ignored_findings};
+use crate::ignored::{add_declared_bugs, expect_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes};
 use crate::precedent_choice::PrecedentChoice;
@@ -445,7 +445,12 @@ fn prepare(cx: &Context, args: &Args) -> Result<(Goal, Build, Catalog, Duration)
         ..Goal::new(seeds)
     };
     goal.read_reports(profile::expand(&build, Seed(0), &None)?.report);
-    add_declared_bugs(&mut goal, &build, args.jobs)?;
+    // A comparison of two builds needs every receipt, and named seeds have no budget to save.
+    if args.base.is_some() || !to_ignore.is_empty() || args.seeds.is_some() {
+        add_declared_bugs(&mut goal, &build, args.jobs)?;
+    } else {
+        expect_declared_bugs(&mut goal, &build, args.jobs)?;
+    }
     goal.ignore_too(ignored_findings(cx, &to_ignore, &build, args.jobs)?);
     let named = to_ignore.into_iter().map(|it| it.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();

@@ -168,6 +168,24 @@ fn a_hunt_counts_what_it_spends_on_declared_bugs() {
 }
 
 #[test]
+fn a_declared_bug_is_replayed_once_a_failure_has_its_symptom_and_excuses_only_if_it_shows() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let hunt = |status, name: &str, bugs: &[&str]| {
+        let build = workdir.plant(name, bugs);
+        workdir.json(status, &format!("hunt {build} --blind --runs 60 -j2 --state {name}-state"))
+    };
+    let fixed = hunt(0, "fixed", &[declaration]);
+    assert!(fixed["known_bugs"][0]["not_reproduced"].is_null());
+
+    let present = hunt(0, "present", &[OLD, declaration]);
+    assert_eq!(present["findings"][0]["declared_as"], "old");
+
+    let twin = hunt(1, "twin", &[&OLD.replace("0..5000", "5000..10000"), declaration]);
+    assert!(twin["known_bugs"][0]["not_reproduced"].is_string(), "{twin:#}");
+    assert!(twin["findings"][0]["declared_as"].is_null() && twin["findings"][1].is_null());
+}
+
+#[test]
 fn the_summary_warns_if_the_base_is_the_build_itself() {
     let workdir = Workdir::new();
     workdir

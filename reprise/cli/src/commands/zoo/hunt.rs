@@ -1,7 +1,7 @@
 //! Hunts each bug up to its first shrunk finding, and tables the cost.
 
 use super::{Args, Bug, ROUND};
-use crate::ignored::add_declared_bugs;
+use crate::ignored::expect_declared_bugs;
 use crate::jobs::interrupted;
 use crate::show::{self, Table, grouped, note};
 use crate::{Answer, Context, Exit};
@@ -58,7 +58,7 @@ pub fn run(cx: &Context, args: &Args, bugs: &[&Bug]) -> Result<Answer> {
         }
         let build = build.with_context(|| bug.name.clone())?;
         let mut goal = goal.clone();
-        add_declared_bugs(&mut goal, &build, args.jobs)?;
+        expect_declared_bugs(&mut goal, &build, args.jobs)?;
         let mut row =
             Row { bug, seeds: 0, guided_runs: 0, searching: 0.0, shrinking: 0.0, catch: None };
         loop {
