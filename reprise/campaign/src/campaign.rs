@@ -123,7 +123,7 @@ pub enum Mode {
     /// A fixed number of the guided search's short runs for each seed. The seed itself is checked
     /// only if the user named it.
     Guided,
-    /// Each reference seed is followed by short runs, for ten times as long as it took.
+    /// Short runs get ten times as much CPU time as the reference seeds.
     Mixed,
 }
 

@@ -48,6 +48,31 @@ pub struct RunPoint {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint(pub String);
 
+/// Where a run showed one feature, in words that only a build reads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting(pub String);
+
+/// What another process's run has shown, so that this one can go on from there without making it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lesson {
+    /// The JSON of its plan.
+    pub plan: String,
+    /// Its new features.
+    pub sightings: Vec<Sighting>,
+    /// About how many runs have shown each of those.
+    pub runs: u64,
+}
+
+/// What a search process is told of the hunt's others.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct News {
+    /// All cores together have made about so many runs since this process began.
+    pub hunt_runs: u32,
+    /// Some that it has not been told yet.
+    pub lessons: Vec<Lesson>,
+}
+
 /// What a short run showed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GuidedRun {
@@ -64,6 +89,9 @@ pub struct GuidedRun {
     pub cut_short: bool,
     /// The features that were new to the build's process. The top 8 bits tell their kind.
     pub features: Vec<u64>,
+    /// Where it showed the most telling of those.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sightings: Vec<Sighting>,
     /// The run's fingerprint.
     pub fingerprint: Fingerprint,
     /// Whether a replayed plan had to be altered to fit this build and profile.

@@ -36,7 +36,7 @@ pub use fault::{
     is_stream_kind,
 };
 pub use fault_kind::{FaultKind, UnknownFaultKind};
-pub use guided::{Fingerprint, GuidedRun, RunPoint, SearchStep, Shares};
+pub use guided::{Fingerprint, GuidedRun, Lesson, News, RunPoint, SearchStep, Shares, Sighting};
 pub use outcome::{FaultEffect, Outcome, TraceHash, Violation};
 pub use plan::{Ending, LuckChange, Plan, PlanError, RecordedRun};
 pub use probability::{FailureProbability, FailureProbabilityAt};

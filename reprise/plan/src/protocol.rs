@@ -6,7 +6,9 @@
 //! number of trace events, a line each, and one line that holds [`REPLY_MARK`] and a [`Reply`].
 
 use crate::script::{Cue, Scene};
-use crate::{Catalog, GuidedRun, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions};
+use crate::{
+    Catalog, GuidedRun, News, Outcome, Plan, PlanError, SearchStep, Seed, Shares, TraceOptions,
+};
 use serde::{Deserialize, Serialize};
 use std::borrow::Cow;
 use std::ops::Range;
@@ -73,10 +75,9 @@ pub enum Request<'a> {
         profile: Option<Cow<'a, str>>,
         /// The shares with which an earlier search ended.
         shares: Shares,
-        /// All cores together have made at least so many runs since this process began. Earlier
-        /// builds ignore it.
+        /// What other processes have done.
         #[serde(default)]
-        hunt_runs: u32,
+        news: News,
         /// Where the plan comes from.
         step: SearchStep,
         /// What the run may use.

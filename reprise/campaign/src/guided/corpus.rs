@@ -4,10 +4,10 @@
 use super::precedents::Precedents;
 use fastrand::Rng;
 use reprise_driver::runner::BuildId;
-use reprise_plan::{Fingerprint, GuidedRun, RunPoint, Shares, TraceHash};
+use reprise_plan::{Fingerprint, GuidedRun, Lesson, RunPoint, Shares, Sighting, TraceHash};
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
-use std::collections::{BTreeMap, BinaryHeap, HashSet};
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 /// A corpus keeps at least so many plans. Replaying them all takes chainkv about a core-minute.
@@ -20,7 +20,8 @@ const PLANS_MAX: usize = 32_768;
 const SURPLUS_MAX: usize = PLANS_MIN / 8;
 /// An entry lists at most this many features, so that it stays small enough to send to a farm.
 const FEATURES_MAX: usize = 512;
-/// Nor is a plan kept whose text and fingerprint are longer than this, together.
+/// Nor is a plan kept whose text and fingerprint are longer than this, together. Its sightings get what
+/// those leave.
 const TEXT_BYTES_MAX: usize = 18 << 10;
 /// Beyond this, the features of evicted plans are forgotten.
 const KNOWN_MAX: usize = 2_000_000;
@@ -37,6 +38,9 @@ pub struct Entry {
     pub plan: Box<RawValue>,
     /// The features for whose sake it is kept.
     pub features: Vec<u64>,
+    /// Where its latest run showed some of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sightings: Vec<Sighting>,
     /// How many runs the corpus had seen without those features, which tells how rare they are.
     #[serde(default)]
     pub found_after: u64,
@@ -50,8 +54,6 @@ pub struct Entry {
     pub fingerprint: Fingerprint,
     /// How that run compared with one on the build before.
     pub change: Change,
-    /// Whether a second process has repeated the plan's run. Until then it is only a candidate.
-    pub confirmed: bool,
 }
 
 /// What an edit did to a plan's run.
@@ -78,20 +80,32 @@ impl Entry {
         400 + self.plan.get().len()
             + fingerprint.sum::<usize>()
             + FEATURE_BYTES * self.features.len()
+            + self.sightings.iter().map(sighting_bytes).sum::<usize>()
     }
 
-    /// A candidate, unless the build's text for the plan is not JSON.
+    /// Drops the sightings for which it has no room.
+    fn trimmed(mut self) -> Entry {
+        let mut bytes = self.plan.get().len() + self.fingerprint.0.len();
+        self.sightings.retain(|sighting| {
+            bytes += sighting_bytes(sighting);
+            bytes <= TEXT_BYTES_MAX
+        });
+        self.sightings.shrink_to_fit();
+        self
+    }
+
+    /// That of a new run, unless the build's text for the plan is not JSON.
     pub(super) fn of(plan: &[u8], run: &GuidedRun, build: &BuildId) -> Option<Entry> {
         Some(Entry {
             plan: serde_json::from_slice(plan).ok()?,
             features: run.features.clone(),
+            sightings: run.sightings.clone(),
             found_after: 0,
             build: build.clone(),
             events: run.events,
             trace_hash: run.trace_hash,
             fingerprint: run.fingerprint.clone(),
             change: Change::NotCompared,
-            confirmed: false,
         })
     }
 }
@@ -111,8 +125,9 @@ pub struct Corpus {
     to_replay: Vec<EntryId>,
     /// It replays only one in so many of those first, and leaves the rest to other corpora like it.
     pub replays_one_in: u32,
-    /// The entries that wait for their second run, the most valuable first.
-    to_confirm: BinaryHeap<(u64, EntryId)>,
+    /// The entries that have run on this build, numbered in the order in which that became known.
+    lessons: BTreeMap<u64, EntryId>,
+    lessons_made: u64,
     /// The entries whose run this build has changed, and the number that were compared.
     diverged: Vec<EntryId>,
     compared: usize,
@@ -134,7 +149,8 @@ impl Corpus {
             runs: 0,
             to_replay: Vec::new(),
             replays_one_in: 1,
-            to_confirm: BinaryHeap::new(),
+            lessons: BTreeMap::new(),
+            lessons_made: 0,
             diverged: Vec::new(),
             compared: 0,
             dropped: HashSet::new(),
@@ -170,7 +186,7 @@ impl Corpus {
             let is_later = kept.build != self.build && kept.build != entry.build;
             if is_later && entry.fingerprint.0.len() <= TEXT_BYTES_MAX {
                 let (features, found_after) = (kept.features.clone(), kept.found_after);
-                *kept = Arc::new(Entry { features, found_after, ..entry });
+                *kept = Arc::new(Entry { features, found_after, ..entry }.trimmed());
                 taken.push(id);
             }
         }
@@ -225,10 +241,6 @@ impl Corpus {
         bytes(self)
     }
 
-    pub(super) fn len(&self) -> usize {
-        self.entries.len()
-    }
-
     /// Counts a run, and says whether any of its features is new to the corpus.
     pub(super) fn note_run(&mut self, features: &[u64]) -> bool {
         self.runs = self.runs.saturating_add(1);
@@ -236,11 +248,12 @@ impl Corpus {
     }
 
     /// Adds a plan that has just run for the first time.
-    pub(super) fn offer(&mut self, entry: Entry) -> Option<EntryId> {
+    pub(super) fn offer(&mut self, entry: Entry) -> Option<Arc<Entry>> {
         let id = self.insert(Entry { found_after: self.runs, ..entry })?;
-        self.schedule_own(id);
+        let entry = self.entries[&id].clone();
+        self.schedule(id);
         self.evict(SURPLUS_MAX);
-        Some(id)
+        Some(entry)
     }
 
     fn insert(&mut self, mut entry: Entry) -> Option<EntryId> {
@@ -263,21 +276,11 @@ impl Corpus {
         }
         self.claim(&entry.features);
         self.runs = self.runs.max(entry.found_after);
-        self.entries.insert(id, Arc::new(entry));
+        self.entries.insert(id, Arc::new(entry.trimmed()));
         Some(id)
     }
 
-    /// Queues an entry that this hunt has just run. Only such a one is given a second run as it is:
-    /// any other may not fit the profile, and its hash may be wrong.
-    fn schedule_own(&mut self, id: EntryId) {
-        let entry = &self.entries[&id];
-        if !entry.confirmed {
-            self.to_confirm.push((self.value(entry), id));
-        }
-        self.schedule(id);
-    }
-
-    /// Queues an entry for a replay, or for mutation where its run has changed.
+    /// Queues an entry for a replay. Or else as a lesson, and for mutation where its run has changed.
     fn schedule(&mut self, id: EntryId) {
         let entry = &self.entries[&id];
         if entry.build != self.build {
@@ -285,6 +288,8 @@ impl Corpus {
                 .to_replay
                 .extend((fastrand::u32(..self.replays_one_in.max(1)) == 0).then_some(id));
         }
+        self.lessons.insert(self.lessons_made, id);
+        self.lessons_made += 1;
         self.compared += usize::from(entry.change != Change::NotCompared);
         if let Change::Diverged(_) = entry.change {
             self.diverged.push(id);
@@ -314,7 +319,7 @@ impl Corpus {
     fn keep_only(&mut self, entries: Vec<Arc<Entry>>) {
         self.entries = entries.into_iter().map(|entry| (entry.id(), entry)).collect();
         let entries = &self.entries;
-        self.to_confirm.retain(|(_, id)| entries.contains_key(id));
+        self.lessons.retain(|_, id| entries.contains_key(id));
         self.to_replay.retain(|id| entries.contains_key(id));
         self.diverged.retain(|id| entries.contains_key(id));
     }
@@ -360,26 +365,21 @@ impl Corpus {
             features.extend(run.features.iter().take(FEATURES_MAX - 1));
             self.claim(&features);
         }
-        let entry = Arc::new(Entry {
+        let still_hold = run.diverged.is_none() && !old.sightings.is_empty();
+        let entry = Entry {
             features,
+            sightings: if still_hold { &old.sightings } else { &run.sightings }.clone(),
             build: self.build.clone(),
             events: run.events,
             trace_hash: run.trace_hash,
             fingerprint: run.fingerprint.clone(),
             change: run.diverged.map_or(Change::Unchanged, Change::Diverged),
-            confirmed: old.confirmed || old.trace_hash == run.trace_hash,
             ..Entry::clone(&old)
-        });
+        };
+        let entry = Arc::new(entry.trimmed());
         self.entries.insert(id, entry.clone());
-        self.schedule_own(id);
+        self.schedule(id);
         Some(entry)
-    }
-
-    /// Notes that a second run agreed. Returns the entry unless it was confirmed already.
-    pub(super) fn confirm(&mut self, id: EntryId) -> Option<Arc<Entry>> {
-        let entry = self.entries.get_mut(&id).filter(|entry| !entry.confirmed)?;
-        Arc::make_mut(entry).confirmed = true;
-        Some(entry.clone())
     }
 
     /// A plan that has not run on this build. Each is handed out once. They come in a random order,
@@ -397,16 +397,15 @@ impl Corpus {
         None
     }
 
-    /// The best plan that waits for its second run. Each is handed out once.
-    pub(super) fn next_to_confirm(&mut self) -> Option<Arc<Entry>> {
-        let mut queue = std::iter::from_fn(|| self.to_confirm.pop());
-        queue.find_map(|(_, id)| self.entries.get(&id).filter(|it| !it.confirmed).cloned())
-    }
-
-    /// An entry, picked by a random number.
-    pub(super) fn sample(&self, random: u64) -> Option<(EntryId, &Arc<Entry>)> {
-        let (&id, entry) = self.entries.range(random..).chain(&self.entries).next()?;
-        Some((id, entry))
+    /// The lessons from this number on, each with its number and its entry.
+    pub(super) fn lessons_from(&self, first: u64) -> impl Iterator<Item = (u64, EntryId, Lesson)> {
+        self.lessons.range(first..).filter_map(|(&number, &id)| {
+            let entry = self.entries.get(&id).filter(|entry| !entry.sightings.is_empty())?;
+            // What took so many runs to show has since been shown once in about as many.
+            let runs = self.runs / entry.found_after.max(1);
+            let (plan, sightings) = (entry.plan.get().into(), entry.sightings.clone());
+            Some((number, id, Lesson { plan, sightings, runs }))
+        })
     }
 
     /// A plan whose run this build has changed, picked by a random number, and where it changed.
@@ -422,6 +421,14 @@ impl Corpus {
     }
 }
 
+/// About the most that it takes, in memory or as JSON.
+fn sighting_bytes(Sighting(text): &Sighting) -> usize {
+    32 + text
+        .bytes()
+        .map(|byte| if byte < b' ' { 6 } else { 1 + usize::from(b"\"\\".contains(&byte)) })
+        .sum::<usize>()
+}
+
 fn kind(feature: u64) -> usize {
     (feature >> 56) as usize
 }
@@ -432,7 +439,6 @@ fn a_corpus_keeps_no_more_memory_than_it_says_and_can_be_cut_to_size() {
         let entry = serde_json::json!({
             "plan": number, "features": [], "events": 1, "build": BuildId::of(&[]),
             "trace_hash": "00", "fingerprint": "x".repeat(10_000), "change": "not_compared",
-            "confirmed": true,
         });
         Entry {
             features: vec![number; 10_000],
@@ -442,9 +448,9 @@ fn a_corpus_keeps_no_more_memory_than_it_says_and_can_be_cut_to_size() {
     let mut corpus = Corpus::new(&BuildId::of(&[]));
     corpus.merge((0..100).map(entry));
     assert!(corpus.entries.values().all(|it| it.features.capacity() <= FEATURES_MAX));
-    assert!(corpus.shrink_to(usize::MAX) > 1_000_000 && corpus.len() == 100);
-    assert!(corpus.shrink_to(500_000) <= 500_000 && (5..50).contains(&corpus.len()));
-    assert_eq!(corpus.known.len(), corpus.len());
+    assert!(corpus.shrink_to(usize::MAX) > 1_000_000 && corpus.entries.len() == 100);
+    assert!(corpus.shrink_to(500_000) <= 500_000 && (5..50).contains(&corpus.entries.len()));
+    assert_eq!(corpus.known.len(), corpus.entries.len());
 }
 
 #[test]
@@ -453,7 +459,7 @@ fn known_issue_the_cores_of_a_farm_leave_some_old_plans_unreplayed() {
     let entry = |feature: u64| {
         let entry = serde_json::json!({
             "plan": [feature], "features": [feature], "events": 1, "build": BuildId::of(b"old"),
-            "trace_hash": "00", "fingerprint": "", "change": "not_compared", "confirmed": true,
+            "trace_hash": "00", "fingerprint": "", "change": "not_compared",
         });
         serde_json::from_str(&entry.to_string()).unwrap()
     };
@@ -471,7 +477,6 @@ fn a_corpus_grows_with_its_runs_and_evicts_no_precedent() {
         let entry = serde_json::json!({
             "plan": feature, "features": [feature], "found_after": found_after, "events": 1,
             "build": BuildId::of(&[]), "trace_hash": "00", "fingerprint": "", "change": "not_compared",
-            "confirmed": true,
         });
         serde_json::from_str::<Entry>(&entry.to_string()).unwrap()
     };

@@ -5,7 +5,8 @@
 //! driver keeps the plans that showed new features in a corpus.
 //!
 //! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has
-//! the build make it, and runs it a second time if it fails or is to enter the `corpus`. `file`
+//! the build make it, and runs it a second time if it fails or is in a sample. The `corpus` has the
+//! plans that showed new features, which each process is told of without running them. `file`
 //! keeps the corpus between hunts, and `precedents` has the plans of earlier bugs. See `docs/reprise/guide.md`.
 
 mod corpus;
@@ -17,4 +18,5 @@ mod searcher;
 pub use corpus::{Change, Corpus, Entry, EntryId};
 pub use file::CorpusFile;
 pub use precedents::read_precedents;
+pub(crate) use searcher::GUIDED_PER_REFERENCE;
 pub use searcher::{Searcher, Shared, failure_id, may_be_failure_id};

@@ -23,20 +23,20 @@ const OVERHEAD_EVENTS: u64 = 1_000;
 const PRECEDENTS_MAX: usize = 2_048;
 
 impl Entry {
-    /// A plan as a precedent. It has run on no build, and needs no second run.
+    /// A plan as a precedent. It has run on no build.
     pub fn precedent(plan: Plan) -> Entry {
         let plan = serde_json::value::to_raw_value(&as_precedent(plan));
         let plan = plan.expect("a plan is plain data");
         Entry {
             features: vec![KIND << 56],
             plan,
+            sightings: Vec::new(),
             found_after: 0,
             build: BuildId::of(&[]),
             events: 0,
             trace_hash: TraceHash(0),
             fingerprint: Default::default(),
             change: Change::NotCompared,
-            confirmed: true,
         }
     }
 

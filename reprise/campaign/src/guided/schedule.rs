@@ -1,44 +1,36 @@
-//! Chooses the source of each short run: the corpus, or the build's own mutations.
+//! Chooses the source of each short run, and what its process is told of the corpus.
 //!
 //! Every choice depends on counts and never on a clock, so one core that starts from the same
 //! corpus and seed makes the same search every time.
 
 use super::corpus::{Corpus, Entry, EntryId};
 use fastrand::Rng;
-use reprise_plan::RunPoint;
+use reprise_plan::{News, RunPoint};
 use std::collections::HashSet;
 use std::sync::Arc;
 
 /// The share of steps that replay a plan which has not run on this build, while there is one.
 const FIRST_REPLAY_PERCENT: usize = 70;
-/// After the warm-up, that share falls towards this one as more of the runs turn out to have
+/// After so many replays, that share falls towards this one as more of the runs turn out to have
 /// changed. A plan whose luck has shifted no longer reaches its rare state, and is only a good
 /// random plan.
+const REPLAYS_BEFORE_FALL: usize = 1_000;
 const SHIFTED_REPLAY_PERCENT: usize = 15;
 /// The share of steps that mutate a plan where the edit changed its run, if it changed few runs.
 const DIVERGED_PERCENT: usize = 50;
 /// That share halves once each changed plan has had this many mutations.
 const MUTATIONS_PER_DIVERGED: usize = 200;
-/// A new process replays many of the corpus's plans, to learn what earlier processes knew.
-const WARM_UP_PERCENT: usize = 50;
-const WARM_UP_REPLAYS: usize = 1_000;
-/// After that, it replays a few, to learn what other cores have found.
-const SHARING_PERCENT: usize = 8;
-/// So many entries are drawn, for the most valuable to be replayed.
-const TOURNAMENT: usize = 8;
-/// Until it has made so many runs, a process knows too little to choose what to mutate.
-const RUNS_OF_A_NEW_PROCESS: usize = 200;
-/// The names of replayed plans are forgotten beyond this, so that a long hunt's memory is bounded.
-const SEEN_MAX: usize = 100_000;
+/// A process is told so many lessons with each step, so that a large corpus does not hold up its start.
+const LESSONS_PER_STEP: usize = 32;
 
 /// The source of the next short run.
 pub(super) enum Source {
     /// The build's process makes the plan.
     Propose,
-    /// A plan of the corpus, as it is.
+    /// A plan of the corpus that has not run on this build, as it is.
     Replay(Arc<Entry>),
-    /// A mutation of a plan of the corpus, around this point or else around any of its faults.
-    Mutate(Arc<Entry>, Option<RunPoint>),
+    /// A mutation of a plan of the corpus, around the point at which this build changed its run.
+    Mutate(Arc<Entry>, RunPoint),
     /// A precedent, and whether to vary it. Its first run is as it is.
     Precedent(Arc<Entry>, bool),
 }
@@ -59,32 +51,37 @@ impl Source {
 /// The choices for one search process.
 #[derive(Debug)]
 pub(super) struct Schedule {
-    /// The entries that the process has run.
-    seen: HashSet<EntryId>,
-    /// How many more replays belong to its warm-up.
-    warm_up: usize,
-    /// How many entries the corpus had when the process began.
-    inherited: Option<usize>,
-    runs: usize,
+    /// The number of the first lesson that the process has not been told.
+    next_lesson: u64,
+    /// The later ones that come from its own runs.
+    own_lessons: HashSet<EntryId>,
+    /// The corpus's runs when the process began, and its own since.
+    runs_before: u64,
+    runs: u64,
     diverged_mutations: usize,
 }
 
 impl Schedule {
-    pub fn new() -> Schedule {
-        Schedule {
-            seen: HashSet::new(),
-            warm_up: WARM_UP_REPLAYS,
-            inherited: None,
-            runs: 0,
-            diverged_mutations: 0,
-        }
+    pub fn new(corpus: &Corpus) -> Schedule {
+        let (next_lesson, own_lessons, runs, diverged_mutations) = Default::default();
+        Schedule { next_lesson, own_lessons, runs_before: corpus.runs, runs, diverged_mutations }
     }
 
-    pub fn note_seen(&mut self, id: EntryId) {
-        if self.seen.len() >= SEEN_MAX {
-            self.seen.clear();
+    /// The process has found this entry, and needs no telling.
+    pub fn note_own(&mut self, entry: &Entry) {
+        self.own_lessons.extend((!entry.sightings.is_empty()).then(|| entry.id()));
+    }
+
+    pub fn news(&mut self, corpus: &Corpus) -> News {
+        let mut lessons = Vec::new();
+        for (number, id, lesson) in corpus.lessons_from(self.next_lesson).take(LESSONS_PER_STEP) {
+            self.next_lesson = number + 1;
+            lessons.extend((!self.own_lessons.remove(&id)).then_some(lesson));
         }
-        self.seen.insert(id);
+        // On a farm each core has a corpus of its own, which counts few of the others' runs.
+        let on_a_farm = self.runs.saturating_mul(corpus.replays_one_in.into());
+        let hunt_runs = corpus.runs.saturating_sub(self.runs_before).max(on_a_farm);
+        News { hunt_runs: hunt_runs.try_into().unwrap_or(u32::MAX), lessons }
     }
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {
@@ -96,41 +93,11 @@ impl Schedule {
             && let Some((entry, point)) = corpus.sample_diverged(rng.usize(..))
         {
             self.diverged_mutations += 1;
-            return Source::Mutate(entry, Some(point));
+            return Source::Mutate(entry, point);
         }
-        let roll = rng.usize(..100);
-        // Cores that begin together outrun any one of them, and would only repeat each other's runs.
-        let inherited = *self.inherited.get_or_insert(corpus.len());
-        let is_behind = self.warm_up > 0 && inherited > self.runs + self.seen.len();
-        let replay_percent = if is_behind { WARM_UP_PERCENT } else { SHARING_PERCENT };
-        let replays_first = roll < self.first_replay_percent(corpus);
-        let first = replays_first.then(|| corpus.next_to_replay(rng)).flatten();
-        let replay =
-            first.or_else(|| (roll < replay_percent).then(|| self.best_unseen(corpus, rng))?);
-        if let Some(entry) = replay {
-            self.warm_up = self.warm_up.saturating_sub(1);
-            self.note_seen(entry.id());
-            return Source::Replay(entry);
-        }
-        if self.runs < RUNS_OF_A_NEW_PROCESS
-            && inherited > RUNS_OF_A_NEW_PROCESS
-            && rng.bool()
-            && let Some((_, entry)) = corpus.sample(rng.u64(..))
-        {
-            return Source::Mutate(entry.clone(), None);
-        }
-        Source::Propose
-    }
-
-    /// How many runs all cores must have made since the process began, by the plans that they added.
-    pub fn hunt_runs(&self, corpus: &Corpus) -> u32 {
-        self.inherited.map_or(0, |it| corpus.len().saturating_sub(it) as u32)
-    }
-
-    fn first_replay_percent(&self, corpus: &Corpus) -> usize {
-        let (diverged, compared) = if self.warm_up > 0 { (0, 1) } else { corpus.divergence() };
-        let fall = (FIRST_REPLAY_PERCENT - SHIFTED_REPLAY_PERCENT) * diverged / compared.max(1);
-        FIRST_REPLAY_PERCENT.saturating_sub(fall)
+        let replays = rng.usize(..100) < first_replay_percent(corpus);
+        let entry = replays.then(|| corpus.next_to_replay(rng)).flatten();
+        entry.map_or(Source::Propose, Source::Replay)
     }
 
     /// An edit that changes nearly every run says nothing about where to look.
@@ -140,47 +107,46 @@ impl Schedule {
         let percent = DIVERGED_PERCENT * compared.saturating_sub(diverged) / compared.max(1);
         percent * allowance / (allowance + self.diverged_mutations).max(1)
     }
+}
 
-    fn best_unseen(&self, corpus: &Corpus, rng: &mut Rng) -> Option<Arc<Entry>> {
-        let drawn = (0..TOURNAMENT).filter_map(|_| corpus.sample(rng.u64(..)));
-        let unseen = drawn.filter(|(id, _)| !self.seen.contains(id)).map(|(_, entry)| entry);
-        unseen.max_by_key(|entry| corpus.value(entry)).cloned()
-    }
+fn first_replay_percent(corpus: &Corpus) -> usize {
+    let (diverged, compared) = corpus.divergence();
+    let fall = (FIRST_REPLAY_PERCENT - SHIFTED_REPLAY_PERCENT) * diverged / compared.max(1);
+    FIRST_REPLAY_PERCENT.saturating_sub(if compared < REPLAYS_BEFORE_FALL { 0 } else { fall })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::guided::corpus::Change;
     use reprise_driver::runner::BuildId;
-    use reprise_plan::TraceHash;
 
-    /// Of a process's first 200 steps, those that the build proposes, and what it is told of the hunt.
-    fn begin(inherited: u64, from_others: u64) -> (usize, u32) {
-        let build: BuildId = serde_json::from_value("0".repeat(32).into()).unwrap();
-        let entry = |number: u64| Entry {
-            plan: serde_json::value::to_raw_value(&number).unwrap(),
-            features: vec![number],
-            found_after: 0,
-            build: build.clone(),
-            events: 1,
-            trace_hash: TraceHash(0),
-            fingerprint: Default::default(),
-            change: Change::NotCompared,
-            confirmed: true,
-        };
-        let (mut corpus, mut schedule) = (Corpus::new(&build), Schedule::new());
-        let mut rng = Rng::with_seed(0);
-        corpus.merge((0..inherited).map(entry));
-        schedule.next(&mut corpus, &mut rng);
-        corpus.merge((inherited..inherited + from_others).map(entry));
-        let sources = (0..200).map(|_| schedule.next(&mut corpus, &mut rng));
-        (sources.filter(|it| matches!(it, Source::Propose)).count(), schedule.hunt_runs(&corpus))
+    fn entry(number: u64, build: &BuildId) -> Entry {
+        let entry = serde_json::json!({
+            "plan": number, "features": [number], "sightings": ["seen"], "found_after": number,
+            "events": 1, "build": build, "trace_hash": "00", "fingerprint": "", "change": "not_compared",
+        });
+        serde_json::from_str(&entry.to_string()).unwrap()
     }
 
     #[test]
-    fn only_a_process_that_began_behind_the_others_spends_its_first_runs_on_their_plans() {
-        assert!(matches!(begin(0, 1000), (170.., 1000)));
-        assert!(matches!(begin(1000, 0), (..80, 0)));
+    fn a_process_is_told_once_of_each_plan_that_others_ran_on_its_build_and_replays_none() {
+        let (build, mut rng) = (BuildId::of(b"new"), Rng::with_seed(0));
+        let mut corpus = Corpus::new(&build);
+        corpus.merge((1..=100).map(|number| entry(number, &build)));
+        let (mut schedule, mut told) = (Schedule::new(&corpus), Vec::new());
+        corpus.merge([entry(101, &build), entry(102, &build), entry(103, &BuildId::of(b"old"))]);
+        schedule.note_own(&entry(101, &build));
+        let mut replayed = Vec::new();
+        for _ in 0..50 {
+            let lessons = schedule.news(&corpus).lessons.into_iter();
+            told.extend(lessons.map(|lesson| (lesson.plan.parse().unwrap(), lesson.runs)));
+            if let Source::Replay(entry) = schedule.next(&mut corpus, &mut rng) {
+                replayed.push(entry.plan.to_string());
+            }
+        }
+        let expected =
+            (1..=100).chain([102]).map(|found_after: u64| (found_after, 103 / found_after));
+        assert_eq!(told, Vec::from_iter(expected));
+        assert_eq!(replayed, ["103"]);
     }
 }

@@ -60,10 +60,8 @@ impl HuntCorpus {
         let saved = file.update(|others| {
             let corpus = &mut self.shared[0].lock().expect("no searcher panics over it").corpus;
             corpus.merge(others);
-            // A plan that has run only once may owe its features to nondeterminism. Each hunt reads its
-            // precedents from where their owner keeps them.
-            let confirmed = corpus.best_found().into_iter().filter(|entry| entry.confirmed);
-            (corpus.shares.clone(), confirmed.collect())
+            // Each hunt reads its precedents from where their owner keeps them.
+            (corpus.shares.clone(), corpus.best_found())
         });
         let rest = start.elapsed() * IDLE_FACTOR / self.shared.len() as u32;
         self.next_save = Instant::now() + rest.max(SAVE_EVERY);

@@ -2,7 +2,7 @@
 
 use super::TICK;
 use super::cores::{Core, Cores};
-use super::search::Search;
+use super::search::{Search, Turn};
 use crate::guided::{Searcher, Shared};
 use crate::recheck::{EarlierBuilds, Shown};
 use crate::{Analysis, Batch, Campaign, Error, Mode, Recheck, RecheckTask};
@@ -16,11 +16,9 @@ use std::time::Duration;
 
 /// The least budget for each thread that searches. Starting its processes costs tens of milliseconds.
 const BUDGET_PER_SEARCHER: Duration = Duration::from_millis(500);
-/// A hunt for the first failure spends this part of its budget on short runs before its first seeds,
-/// within these limits for each thread. A seed can cost as much as hundreds of short runs.
-const ADVANCES_PER_BUDGET: u32 = 20;
-const ADVANCE_MIN: Duration = Duration::from_secs(1);
-const ADVANCE_MAX: Duration = Duration::from_secs(20);
+/// In a mixed hunt, one thread in so many checks the seeds. The first that a thread checks takes several
+/// more runs, to warm its processes up.
+const THREADS_PER_SEED_CHECKER: u32 = 8;
 
 /// What a hunt's threads share. None of them ever waits for the database.
 pub(super) struct ThreadPool {
@@ -136,8 +134,8 @@ impl ThreadPool {
         for (shared, others) in shared.into_iter().zip(0..) {
             let shared =
                 Some(shared).filter(|_| others == 0 || BUDGET_PER_SEARCHER * others < budget);
-            pool.spawn(|pool| {
-                let searched = pool.search(shared);
+            pool.spawn(move |pool| {
+                let searched = pool.search(shared, others % THREADS_PER_SEED_CHECKER == 0);
                 let mut pool_state = pool.pool_state();
                 pool_state.searchers -= 1;
                 pool_state.error = pool_state.error.take().or(searched.err());
@@ -194,7 +192,7 @@ impl ThreadPool {
     }
 
     /// Without `shared`, it only rechecks.
-    fn search(&self, shared: Option<Arc<Mutex<Shared>>>) -> Result<(), Error> {
+    fn search(&self, shared: Option<Arc<Mutex<Shared>>>, takes_seeds: bool) -> Result<(), Error> {
         let Campaign { goal, catalog, .. } = &self.campaign;
         let (mut runner, mut searcher) = (Runner::new(&self.build), None);
         loop {
@@ -208,24 +206,19 @@ impl ThreadPool {
                 continue;
             }
             let Some(shared) = &shared else { return Ok(()) };
-            let Some(seed) = self.pool_state().search.next() else {
-                drop(core);
-                return searcher.map_or(Ok(()), |mut it| self.confirm_corpus(&mut runner, &mut it));
-            };
-            let is_first_seed = searcher.is_none();
+            let Some(turn) = self.pool_state().search.turn(takes_seeds) else { return Ok(()) };
+            let (Turn::Seed(seed) | Turn::ShortRun(seed)) = turn;
             let searcher = searcher
                 .get_or_insert_with(|| Searcher::new(shared.clone(), catalog.clone(), goal, seed));
+            if let Turn::ShortRun(_) = turn {
+                let results = searcher.step(&mut runner)?;
+                self.pool_state().add(results);
+                continue;
+            }
             // A guided seed gets its result last, so that the result stands for its short runs too.
-            let is_guided = goal.mode == Mode::Guided;
-            if is_guided || (is_first_seed && goal.first && goal.mode == Mode::Mixed) {
+            if goal.mode == Mode::Guided {
                 drop(core);
-                if is_guided {
-                    searcher.add_credit(Duration::ZERO)
-                } else {
-                    let searchers = self.pool_state().searchers as u32;
-                    let share = goal.budget.unwrap_or_default() / (ADVANCES_PER_BUDGET * searchers);
-                    searcher.advance_credit_by(share.clamp(ADVANCE_MIN, ADVANCE_MAX))
-                }
+                searcher.add_credit(Duration::ZERO);
                 self.make_short_runs(&mut runner, searcher, seed)?;
                 if !goal.checks_seeds() {
                     continue;
@@ -237,28 +230,12 @@ impl ThreadPool {
                 }
             }
             let run = goal.check(&mut runner, seed).map_err(|error| Error::Seed(seed, error))?;
-            let cpu = run.cpu;
             let results = (goal.results_of(&mut runner, catalog, seed, run))
                 .map_err(|error| Error::Seed(seed, error))?;
-            self.pool_state().search.finish_seed();
-            self.pool_state().add(results);
+            let mut pool_state = self.pool_state();
+            pool_state.search.finish_seed();
+            pool_state.add(results);
             drop(core);
-            if !is_guided {
-                searcher.add_credit(cpu);
-                self.make_short_runs(&mut runner, searcher, seed)?;
-            }
-        }
-    }
-
-    /// Gives the corpus's candidates their second runs, without which they are not saved.
-    fn confirm_corpus(&self, runner: &mut Runner, searcher: &mut Searcher) -> Result<(), Error> {
-        loop {
-            let _core = self.core_to_search();
-            if self.is_stopped() || self.pool_state().search.at_limit() {
-                return Ok(());
-            }
-            let Some(results) = searcher.confirm_next(runner)? else { return Ok(()) };
-            self.pool_state().add(results);
         }
     }
 
@@ -271,9 +248,6 @@ impl ThreadPool {
         seed: Seed,
     ) -> Result<(), Error> {
         while searcher.has_credit() {
-            if self.pool_state().search.is_nearly_spent() {
-                self.confirm_corpus(runner, searcher)?;
-            }
             let _core = self.core_to_search();
             if self.is_stopped() || self.pool_state().search.at_limit() {
                 return Ok(());

@@ -1,10 +1,27 @@
-//! Which seed comes next, and when to stop.
+//! Which run comes next, and when to stop.
 
-use crate::{Batch, Goal, Totals};
+use crate::guided::GUIDED_PER_REFERENCE;
+use crate::{Batch, Goal, Mode, Totals};
 use rangemap::RangeSet;
 use reprise_plan::Seed;
 use std::ops::Range;
 use std::time::Duration;
+
+/// A hunt for the first failure makes so many short runs before its first seed, and spends this part of its
+/// budget on them, within these limits. A seed can cost as much as hundreds of short runs.
+const HEAD_START_RUNS: u64 = 100;
+const HEAD_STARTS_PER_BUDGET: u32 = 20;
+const HEAD_START_MIN: Duration = Duration::from_secs(1);
+const HEAD_START_MAX: Duration = Duration::from_secs(20);
+
+/// What a thread is to do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Turn {
+    /// In a guided hunt, its short runs go with it.
+    Seed(Seed),
+    /// In a mixed hunt. It has luck for a searcher that is yet to begin.
+    ShortRun(Seed),
+}
 
 /// Hands out each of a goal's seeds that has no result yet, in order, until a limit is reached.
 #[derive(Debug)]
@@ -14,6 +31,8 @@ pub(super) struct Search {
     unchecked: Vec<Range<u64>>,
     /// The reference seeds that are being checked.
     in_flight: u32,
+    /// How many short runs a mixed hunt has handed out.
+    short_runs_begun: u64,
     /// How the whole campaign stands, results not yet recorded included.
     pub totals: Totals,
     /// Whether a bug that is not ignored has been seen.
@@ -31,6 +50,7 @@ impl Search {
             goal: goal.clone(),
             unchecked,
             in_flight: 0,
+            short_runs_begun: totals.guided.runs,
             totals: Totals { begun_until, ..totals.clone() },
             has_found: false,
         }
@@ -42,11 +62,50 @@ impl Search {
             results.examples.keys().any(|failure_type| self.goal.looks_for(failure_type));
     }
 
+    /// The next turn of a thread. In a mixed hunt, only one that `takes_seeds` is given new seeds.
+    pub fn turn(&mut self, takes_seeds: bool) -> Option<Turn> {
+        if self.goal.mode != Mode::Mixed || self.owes_seed() || (takes_seeds && self.is_seed_due())
+        {
+            return self.next().map(Turn::Seed);
+        }
+        self.short_runs_begun += 1;
+        let luck = self.goal.seeds.numbers().start ^ self.short_runs_begun.reverse_bits();
+        let is_over = self.at_limit() || (self.unchecked.is_empty() && self.is_seed_due());
+        (!is_over).then_some(Turn::ShortRun(Seed(luck)))
+    }
+
+    /// Whether seeds have had less than their share. Until one has ended, their cost is not known.
+    fn is_seed_due(&self) -> bool {
+        let Totals { seeds_checked, guided, .. } = self.totals;
+        if seeds_checked > 0 {
+            let cpu =
+                self.cpu_per_seed().mul_f64((seeds_checked + u64::from(self.in_flight)) as f64);
+            return cpu.mul_f64(GUIDED_PER_REFERENCE) <= guided.cpu;
+        }
+        let share = self.goal.budget.unwrap_or_default() / HEAD_STARTS_PER_BUDGET;
+        let has_had_head_start = guided.runs >= HEAD_START_RUNS
+            && guided.cpu >= share.clamp(HEAD_START_MIN, HEAD_START_MAX);
+        self.in_flight == 0 && (!self.goal.first || has_had_head_start)
+    }
+
+    /// No limit excuses a seed that was running when the hunt was stopped, since it may be a hang. Nor does
+    /// it excuse the first, without which a hunt cannot pass.
+    fn owes_seed(&self) -> bool {
+        let next = self.unchecked.last().map(|range| Seed(range.start));
+        let has_none = self.totals.seeds_checked + u64::from(self.in_flight) == 0;
+        next.is_some_and(|next| Some(next) < self.totals.begun_until)
+            || (self.goal.mode == Mode::Mixed && has_none && self.at_limit())
+    }
+
+    fn cpu_per_seed(&self) -> Duration {
+        let Totals { cpu, seeds_checked, shrink_cpu, recheck_cpu, guided, .. } = self.totals;
+        let of_seeds = cpu.saturating_sub(shrink_cpu + recheck_cpu + guided.cpu);
+        of_seeds.checked_div(seeds_checked as u32).unwrap_or_default()
+    }
+
     /// The next seed. A reference seed is in flight until [`Search::finish_seed`] is called.
-    pub fn next(&mut self) -> Option<Seed> {
-        // No limit excuses a seed that was running when the hunt was stopped. It may be a hang.
-        let was_begun = Some(Seed(self.unchecked.last()?.start)) < self.totals.begun_until;
-        if self.has_found_enough() || (self.at_limit() && !was_begun) {
+    fn next(&mut self) -> Option<Seed> {
+        if self.has_found_enough() || (self.at_limit() && !self.owes_seed()) {
             return None;
         }
         let seed = self.unchecked.last_mut()?.next().expect("empty ranges are dropped");
@@ -63,11 +122,9 @@ impl Search {
 
     /// Whether the goal allows no more searching.
     pub fn at_limit(&self) -> bool {
-        let Totals { seeds_checked, shrink_cpu, recheck_cpu, guided, .. } = self.totals;
         let (cpu, elapsed) = self.used();
         // Seeds in flight count against the budget already. On many cores they can be much of it.
-        let of_seeds = self.totals.cpu.saturating_sub(shrink_cpu + recheck_cpu + guided.cpu);
-        let each = of_seeds.checked_div(seeds_checked as u32).unwrap_or_default();
+        let each = self.cpu_per_seed();
         // However small its limit, a hunt makes a run.
         let has_begun = self.runs_begun() > 0;
         (has_begun && self.goal.is_spent(cpu + each * self.in_flight, elapsed))
@@ -93,13 +150,6 @@ impl Search {
     pub fn must_yield_to_shrinking(&self) -> bool {
         let (cpu, elapsed) = self.used();
         self.goal.limits_shrinking && self.goal.is_spent(cpu * 2, elapsed * 2)
-    }
-
-    /// Whether it is in the last tenth of a limit.
-    pub fn is_nearly_spent(&self) -> bool {
-        let (cpu, elapsed) = self.used();
-        self.goal.is_spent(cpu + cpu / 9, elapsed + elapsed / 9)
-            || self.goal.runs.is_some_and(|runs| self.runs_begun() >= runs - runs / 10)
     }
 
     /// The CPU time and the real time that count against the limits.
@@ -183,6 +233,45 @@ mod tests {
         };
         assert!(is_spent(3, 7) && !is_spent(3, 6));
         assert!(is_spent(60, 5) && !is_spent(60, 4));
+    }
+
+    /// The turns of a mixed hunt on four threads, one of which takes seeds. A seed costs a second, and
+    /// lasts for as long as 20 short runs of each other thread.
+    fn mixed_turns(budget_millis: u64, first: bool) -> Vec<Turn> {
+        let budget = Some(Duration::from_millis(budget_millis));
+        let goal = Goal { mode: Mode::Mixed, budget, first, ..goal("0..1000") };
+        let mut search = Search::new(&goal, &RangeSet::new(), &Totals::default());
+        let (mut turns, mut seed_ends_at) = (Vec::new(), None);
+        for step in 0.. {
+            if seed_ends_at.take_if(|&mut end| end <= step).is_some() {
+                search.finish_seed();
+                search.totals.seeds_checked += 1;
+                search.totals.cpu += Duration::from_secs(1);
+            }
+            let Some(turn) = search.turn(step % 4 == 0 && seed_ends_at.is_none()) else { break };
+            turns.push(turn);
+            if let Turn::Seed(_) = turn {
+                seed_ends_at = Some(step + 60);
+            } else {
+                search.totals.guided.runs += 1;
+                search.totals.guided.cpu += Duration::from_millis(50);
+                search.totals.cpu += Duration::from_millis(50);
+            }
+        }
+        turns
+    }
+
+    #[test]
+    fn the_seeds_of_a_mixed_hunt_get_their_share_on_any_number_of_cores() {
+        let seeds_at = |turns: Vec<Turn>| {
+            let places = turns.iter().enumerate().filter(|(_, turn)| matches!(turn, Turn::Seed(_)));
+            Vec::from_iter(places.map(|(place, _)| place))
+        };
+        assert_eq!(seeds_at(mixed_turns(4_000, false)), [0]);
+        assert_eq!(seeds_at(mixed_turns(110_000, false)).len(), 10);
+        assert_eq!(seeds_at(mixed_turns(8_000, true)), [100]);
+        // The first seed comes last if the head start takes the whole budget.
+        assert_eq!(seeds_at(mixed_turns(500, true)), [10]);
     }
 
     #[test]

@@ -184,24 +184,36 @@ fn saved_corpus(workdir: &Workdir) -> CorpusFile {
 }
 
 #[test]
-fn every_plan_that_is_saved_has_run_twice() {
-    for limit in ["--seeds 0..2", "--budget 1"] {
-        let workdir = Workdir::new();
-        let hunt = workdir.json(0, &format!("hunt --guided --build CLEAN {limit} -j2"));
-        let plans = saved_corpus(&workdir).read().1.len() as u64;
-        assert!((1..=number(&hunt["guided_second_runs"])).contains(&plans), "{plans}: {hunt:#}");
+fn a_sample_of_the_plans_that_are_saved_has_run_twice() {
+    let workdir = Workdir::new();
+    let hunt = workdir.json(0, "hunt --guided --build CLEAN --seeds 0..2 -j1");
+    assert_eq!(saved_corpus(&workdir).read().1.len() as u64, number(&hunt["corpus"]["added"]));
+    // Of its 400 short runs, at least every hundredth and at most every 32nd.
+    assert!((5..=12).contains(&number(&hunt["guided_second_runs"])), "{hunt:#}");
+}
+
+#[test]
+fn no_core_replays_what_another_has_run_or_adds_its_features_again() {
+    let hunt =
+        |workdir: &Workdir, more| workdir.json(0, &format!("hunt --build CLEAN --guided {more}"));
+    let workdir = Workdir::new();
+    let (first, later) = (hunt(&workdir, "--seeds 0..4 -j4"), hunt(&workdir, "--seeds 4..6 -j2"));
+    for hunt in [&first, &later] {
+        assert!(hunt["specialists"]["corpus_replays"].is_null(), "{hunt:#}");
     }
+    assert!(number(&later["corpus"]["added"]) * 4 < number(&first["corpus"]["added"]));
+    assert!(saved_corpus(&workdir).read().1.iter().all(|entry| !entry.sightings.is_empty()));
 }
 
 #[test]
 fn the_hash_of_a_replay_under_other_filters_is_no_sign_of_nondeterminism() {
     let workdir = Workdir::new();
     workdir.json(0, "hunt --guided --build CLEAN --seeds 0..1 -j1");
-    // This is what such a replay leaves of a candidate: its plan, with the hash of a different run.
+    // This is what such a replay leaves of an entry: its plan, with the hash of a different run.
     let (shares, mut entries) = saved_corpus(&workdir).read();
     for entry in &mut entries {
         entry.trace_hash.0 ^= 1;
-        (entry.change, entry.confirmed) = (Change::Unchanged, false);
+        entry.change = Change::Unchanged;
     }
     saved_corpus(&workdir)
         .update(|_| (shares, entries.into_iter().map(Into::into).collect()))
@@ -211,11 +223,11 @@ fn the_hash_of_a_replay_under_other_filters_is_no_sign_of_nondeterminism() {
 }
 
 #[test]
-fn a_forged_entry_that_asks_for_its_second_run_is_no_finding() {
+fn a_forged_entry_that_claims_to_have_run_on_this_build_is_no_finding() {
     let (workdir, file) = with_a_corpus();
     edit_entries(&file, |entry| {
         entry["plan"]["settings"]["bug_early_reply"] = 1.into();
-        (entry["confirmed"], entry["trace_hash"]) = (false.into(), "0".repeat(16).into());
+        entry["trace_hash"] = "0".repeat(16).into();
     });
     workdir.json(0, &format!("{SEARCH} 100..102 --build CLEAN"));
 }

@@ -155,7 +155,7 @@ fn a_plain_hunt_mixes_both_kinds_of_run_even_on_one_core() {
     let [all, guided] = ["cpu_seconds", "guided_cpu_seconds"].map(|it| hunt[it].as_f64().unwrap());
     assert!(number(&hunt["seeds_checked"]) > 0 && number(&hunt["guided_runs"]) > 0, "{hunt:#}");
     assert!(guided < 0.92 * all, "{guided} of {all} core-seconds went to short runs");
-    assert!(number(&hunt["guided_second_runs"]) >= number(&hunt["corpus"]["added"]));
+    assert!(number(&hunt["guided_second_runs"]) >= number(&hunt["guided_runs"]) / 128);
 
     for blind in ["--blind --budget 0.2", "--seeds 0..3"] {
         assert_eq!(

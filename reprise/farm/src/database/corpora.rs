@@ -360,7 +360,7 @@ impl Copy {
         if !shares.is_empty() {
             self.corpus.shares = shares;
         }
-        self.corpus.merge_later(entries.into_iter().filter(|entry| entry.confirmed))
+        self.corpus.merge_later(entries)
     }
 
     /// New plans come first, and then those whose run an edit has changed. The rest are only saved.

@@ -8,7 +8,7 @@ use crate::renamed::Renamed;
 use crate::{Attempt, Profile, Search, System};
 use reprise_host::Patches;
 use reprise_plan::protocol::{Limits, Reply, Request, Subject, Tracing, Trial, VERSION, Variable};
-use reprise_plan::{Catalog, Outcome, Plan, PlanError, SearchStep};
+use reprise_plan::{Catalog, News, Outcome, Plan, PlanError, SearchStep};
 use std::borrow::Cow;
 use std::cell::Cell;
 use std::fs::File;
@@ -145,7 +145,7 @@ impl Server {
                 let plan = self.plan::<S>(subject)?;
                 self.run::<S>(&plan, tracing, limits, None, &[])
             }
-            Request::Search { seed, profile, shares, hunt_runs, step, limits } => {
+            Request::Search { seed, profile, shares, news, step, limits } => {
                 if self.search.is_none() {
                     // Second runs are made in other processes, which still fill theirs.
                     sys::stop_filling_blocks();
@@ -154,8 +154,7 @@ impl Server {
                         Ok(Search::new::<S>(profile, seed, &shares))
                     })?);
                 }
-                self.search.iter_mut().for_each(|it| it.set_hunt_runs(hunt_runs));
-                self.search::<S>(step, limits)
+                self.search::<S>(news, step, limits)
             }
             Request::Tell(plan, limits) => {
                 let mut observer = Observer::new(&plan, Tracing::Off, limits, &mut self.recorder);
@@ -201,6 +200,7 @@ impl Server {
 
     fn search<S: System>(
         &mut self,
+        news: News,
         mut step: SearchStep,
         limits: Limits,
     ) -> Result<Reply<'static>, PlanError> {
@@ -208,7 +208,10 @@ impl Server {
             Renamed(S::RENAMED).update_plan(plan);
         }
         let search = self.search.as_mut().expect("it has begun");
-        let mut prepared = supervised(Limits::default(), || search.prepare(step))?;
+        let mut prepared = supervised(Limits::default(), || {
+            search.hear::<S>(news);
+            search.prepare(step)
+        })?;
         prepared.specialist().into_iter().for_each(channel::send_specialist);
         loop {
             channel::send_plan(prepared.plan());

@@ -23,7 +23,7 @@ pub fn train<S: System + 'static>() -> Status {
         let (seed, profile, shares, step) =
             (Seed(0), None, Default::default(), SearchStep::Propose);
         let short_runs = std::iter::repeat_n(
-            Request::Search { seed, profile, shares, hunt_runs: 0, step, limits },
+            Request::Search { seed, profile, shares, news: Default::default(), step, limits },
             SHORT_RUNS,
         );
         for request in (0..SEEDS).map(run).chain(short_runs) {

@@ -1,4 +1,7 @@
-//! Every feature that this search has seen, each with a plan that shows it.
+//! Every feature that this search has seen or been told of, each with a plan that shows it.
+//!
+//! Its counts stand for the whole hunt. Every process makes runs of the same kinds, so its own are a fair
+//! sample, and no count needs to be sent.
 
 use super::cues::Cues;
 use super::features::{Detail, Hit};
@@ -24,9 +27,9 @@ pub(super) struct Entry {
     pub moment: Moment,
     pub detail: Detail,
     pub events: u64,
-    /// How many runs have shown it.
+    /// About how many of the hunt's runs have shown it.
     pub runs: u64,
-    /// How many plans have been made from it.
+    /// About how many plans the hunt has made from it.
     pub mutations: u64,
 }
 
@@ -43,6 +46,8 @@ pub(super) struct FeatureMap {
     pub census: super::census::Census,
     /// How the nodes were at the end of the latest run, which shows the roles that only one has.
     pub settled: Option<Moment>,
+    /// How many runs other processes make for each that this one does.
+    pub runs_elsewhere: u64,
     entries: BTreeMap<Signal, Vec<Entry>>,
     /// From a feature's ID to its place among the entries of its signal.
     places: FxHashMap<u64, usize>,
@@ -51,39 +56,51 @@ pub(super) struct FeatureMap {
 }
 
 /// The corpus tells kinds of feature apart by the top byte of their IDs.
-fn id(signal: Signal, feature: u64) -> u64 {
+pub(super) fn id(signal: Signal, feature: u64) -> u64 {
     (signal as u64) << 56 | mix(feature, 0) >> 8
 }
 
 impl FeatureMap {
-    /// Takes the distinct features of one run. Returns those that were new, with their IDs.
-    pub fn add(&mut self, plan: &Rc<Plan>, hits: Vec<Hit>, rng: &mut Rng) -> Vec<(Signal, u64)> {
+    /// Takes the distinct features of one run. Returns those that were new.
+    pub fn add(&mut self, plan: &Rc<Plan>, hits: Vec<Hit>, rng: &mut Rng) -> Vec<Hit> {
         let mut new = Vec::new();
-        for Hit { signal, feature, moment, detail, events } in hits {
-            let (id, entries) = (id(signal, feature), self.entries.entry(signal).or_default());
-            if let Some(&place) = self.places.get(&id) {
-                let entry = &mut entries[place];
-                entry.runs += 1;
-                // A cheaper plan always replaces the known one. A more expensive one sometimes
-                // does, or the first settings and workload to reach a feature would be the only
-                // ones ever tried. And the cheapest step is the one with the least to lose.
-                let known = entry.events;
-                if signal == Signal::Steps
-                    || events < known
-                    || rng.below(2 * events * events) < known * known
-                {
-                    *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
-                }
-            } else if entries.len() < ENTRIES_MAX {
-                if let Detail::Margin { measure, distance } = detail {
-                    self.margins.entry(measure).or_default().insert(distance, entries.len());
-                }
-                self.places.insert(id, entries.len());
-                entries.push(Entry::new(plan, moment, detail, events));
-                new.push((signal, id));
+        for hit in hits {
+            let Some(&place) = self.places.get(&id(hit.signal, hit.feature)) else {
+                new.extend(self.add_new(plan, &hit, 1).then_some(hit));
+                continue;
+            };
+            let Hit { signal, moment, detail, events, .. } = hit;
+            let entry = &mut self.entries.get_mut(&signal).expect("it has a place")[place];
+            entry.runs += 1 + self.runs_elsewhere;
+            // A cheaper plan always replaces the known one. A more expensive one sometimes
+            // does, or the first settings and workload to reach a feature would be the only
+            // ones ever tried. And the cheapest step is the one with the least to lose.
+            let known = entry.events;
+            if signal == Signal::Steps
+                || events < known
+                || rng.below(2 * events * events) < known * known
+            {
+                *entry = Entry { plan: plan.clone(), moment, detail, events, ..*entry };
             }
         }
         new
+    }
+
+    /// Takes a feature that so many runs have shown, unless it is known or there is no room. Says whether
+    /// it did.
+    pub fn add_new(&mut self, plan: &Rc<Plan>, hit: &Hit, runs: u64) -> bool {
+        let (id, entries) =
+            (id(hit.signal, hit.feature), self.entries.entry(hit.signal).or_default());
+        if entries.len() >= ENTRIES_MAX || self.places.contains_key(&id) {
+            return false;
+        }
+        if let Detail::Margin { measure, distance } = hit.detail {
+            self.margins.entry(measure).or_default().insert(distance, entries.len());
+        }
+        self.places.insert(id, entries.len());
+        entries
+            .push(Entry { runs, ..Entry::new(plan, hit.moment, hit.detail.clone(), hit.events) });
+        true
     }
 
     /// How many features of this signal are known.
@@ -106,7 +123,7 @@ impl FeatureMap {
         let measure = self.margins.values().nth(rng.below(self.margins.len() as u64) as usize)?;
         let rank = rng.next_u64().trailing_zeros() as usize % measure.len();
         let place = *measure.values().nth(rank)?;
-        self.take(Signal::Margins, place)
+        self.take(Signal::Margins, place, rng)
     }
 
     /// Of `draws` features drawn at random, the one with the lowest `cost`.
@@ -120,14 +137,18 @@ impl FeatureMap {
         let entries = self.entries.get(&signal)?;
         let drawn = (0..draws).map(|_| rng.below(entries.len() as u64) as usize);
         let place = drawn.min_by_key(|&place| cost(&entries[place]))?;
-        self.take(signal, place)
+        self.take(signal, place, rng)
     }
 
     /// Gives an entry as it was, and counts one more mutation of it.
-    fn take(&mut self, signal: Signal, place: usize) -> Option<Entry> {
+    fn take(&mut self, signal: Signal, place: usize, rng: &mut Rng) -> Option<Entry> {
         let entry = self.entries.get_mut(&signal)?.get_mut(place)?;
-        let taken = entry.clone();
-        entry.mutations += 1;
+        let mut taken = entry.clone();
+        if self.runs_elsewhere > 0 {
+            // A specialist that goes through a list by this count would repeat other processes' runs.
+            taken.mutations += rng.between(0, self.runs_elsewhere);
+        }
+        entry.mutations += 1 + self.runs_elsewhere;
         Some(taken)
     }
 }

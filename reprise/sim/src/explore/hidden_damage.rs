@@ -29,6 +29,8 @@ pub(super) struct Leads {
     by_symptom: BTreeMap<u64, Lead>,
     /// The symptom that had the latest turn.
     latest: u64,
+    /// Other processes follow the same leads, so many times for each time that this one does.
+    pub runs_elsewhere: u64,
 }
 
 #[derive(Default)]
@@ -38,22 +40,26 @@ struct Lead {
 }
 
 impl Leads {
-    /// Takes a run with this symptom. It `is_new` unless it was itself made to follow a lead.
-    pub fn add(&mut self, symptom: u64, run: Entry, is_new: bool, rng: &mut Rng) {
-        let lead = self.by_symptom.entry(symptom).or_default();
-        if is_new || lead.runs.is_empty() || rng.percent(FOLLOWERS_PERCENT) {
-            if lead.runs.len() == RUNS_MAX {
-                lead.runs.swap_remove(rng.below(RUNS_MAX as u64) as usize);
-            }
-            lead.runs.push(run);
+    /// Takes a run with this symptom. It `is_new` unless it was itself made to follow a lead. Gives its
+    /// place among the first such runs, if it is one of them.
+    pub fn add(&mut self, symptom: u64, run: Entry, is_new: bool, rng: &mut Rng) -> Option<u64> {
+        let runs = &mut self.by_symptom.entry(symptom).or_default().runs;
+        (is_new || runs.is_empty() || rng.percent(FOLLOWERS_PERCENT)).then_some(())?;
+        runs.push(run);
+        if runs.len() <= RUNS_MAX {
+            return Some(runs.len() as u64);
         }
+        runs.swap_remove(rng.below(RUNS_MAX as u64) as usize);
+        None
     }
 
     /// Charges for the latest follow-up, which cost as much as `tries` usual runs and showed `leads`.
     pub fn charge(&mut self, tries: u64, leads: &[(u64, Moment)]) {
         let has_vanished = leads.iter().all(|&(symptom, _)| symptom != self.latest);
         let more = tries.saturating_sub(1) + if has_vanished { TRIES_IF_VANISHED } else { 0 };
-        self.by_symptom.entry(self.latest).and_modify(|lead| lead.tries += more);
+        self.by_symptom
+            .entry(self.latest)
+            .and_modify(|lead| lead.tries += more * (1 + self.runs_elsewhere));
     }
 
     /// A run to follow up, if it is the turn of one.
@@ -64,7 +70,7 @@ impl Leads {
         if rng.below(100 * (half + lead.tries)) >= FIRST_PERCENT * half {
             return None;
         }
-        lead.tries += 1;
+        lead.tries += 1 + self.runs_elsewhere;
         let drawn = [(); 2].map(|()| rng.below(lead.runs.len() as u64) as usize);
         let cost = |it: &Entry| (4 + it.mutations) * (OVERHEAD + it.events);
         let place = drawn.into_iter().min_by_key(|&place| cost(&lead.runs[place]))?;

@@ -3,7 +3,7 @@
 //!
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
-//! `precedents` varies the plans of earlier bugs.
+//! `precedents` varies the plans of earlier bugs, and `sightings` tells other processes of features.
 
 mod census;
 mod cues;
@@ -15,6 +15,7 @@ mod precedents;
 mod repair;
 mod shared_sites;
 mod shares;
+mod sightings;
 mod size;
 mod specialists;
 mod strategy;
@@ -27,9 +28,10 @@ use crate::{Profile, Rng, System, Watcher, catalog};
 use fingerprint::Fingerprinter;
 use repair::{cap, repair};
 use reprise_plan::{
-    Catalog, Fingerprint, GuidedRun, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed, Shares,
-    Span,
+    Catalog, Fingerprint, GuidedRun, News, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed,
+    Shares, Span,
 };
+use sightings::Seen;
 use std::collections::BTreeMap;
 use strategy::{Candidate, Strategy};
 
@@ -100,9 +102,18 @@ impl Search {
         Search { short_calms, rules, catalog, rng, strategy, runs: 0 }
     }
 
-    /// Says that the hunt has made at least so many runs, in this process and in others.
-    pub fn set_hunt_runs(&mut self, runs: u32) {
-        self.strategy.hunt_runs = runs.into();
+    /// Learns what the hunt's other processes have done. A lesson may be anything, and one that does not
+    /// fit this build and profile is passed over.
+    pub fn hear<S: System>(&mut self, News { hunt_runs, lessons }: News) {
+        self.strategy.set_hunt_runs(hunt_runs.into());
+        for lesson in lessons {
+            let Ok(mut plan) = serde_json::from_str(&lesson.plan) else { continue };
+            if repair(&mut plan, &self.rules, &self.catalog) == Ok(false) {
+                let read = |text| sightings::read::<S>(text, &plan, &self.catalog);
+                let seen = lesson.sightings.iter().filter_map(read).collect();
+                self.strategy.learn_lesson(plan, seen, lesson.runs);
+            }
+        }
     }
 
     /// Makes the plan for a step. It is an error if a saved plan cannot be repaired.
@@ -159,7 +170,7 @@ impl Search {
             return Ok(Attempt::Again(Box::new(prepared)));
         }
         self.runs += 1;
-        let mut features = Vec::new();
+        let mut new = Vec::new();
         if failed {
             // The short calm was not to blame, so a common failure must not lengthen it.
             let shorter = short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
@@ -169,7 +180,7 @@ impl Search {
                 true => longer,
                 false => short_calm.saturating_sub(step).max(calm / 64),
             };
-            features = self.strategy.learn(prepared.candidate, observation, &outcome);
+            new = self.strategy.learn(prepared.candidate, observation);
         }
         let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);
         let reports_shares = self.runs.is_multiple_of(RUNS_PER_SHARES_REPORT);
@@ -179,7 +190,8 @@ impl Search {
             violation: outcome.violation,
             ignored: outcome.ignored.is_some(),
             cut_short: outcome.cut_short,
-            features,
+            features: new.iter().map(Seen::id).collect(),
+            sightings: sightings::write(&new, &self.catalog),
             fingerprint,
             repaired: prepared.repaired,
             diverged,

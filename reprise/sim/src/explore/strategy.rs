@@ -1,13 +1,13 @@
 //! Decides which short plan to run next, and learns from what each run showed.
 //!
-//! Only plans and [`Strategy::shares`] are saved between processes. A strategy learns everything
-//! else again when it replays the saved plans.
+//! Other processes, and later ones, get only its plans with their new features, and [`Strategy::shares`].
 
 use super::feature_map::{Entry, FeatureMap, OVERHEAD};
-use super::features::{Detail, Extractor, RunFeatures};
+use super::features::{Detail, Extractor, Hit, RunFeatures};
 use super::hidden_damage::{self, Leads};
 use super::precedents;
 use super::shares::{Shares, Spent};
+use super::sightings::Seen;
 use super::size::UsualSize;
 use super::specialists::{Context, SPECIALISTS};
 use crate::expand::{Moment, Mutator, reaction_time};
@@ -24,6 +24,12 @@ const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
 /// after this many runs of the whole hunt, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 30;
+
+/// A process takes its runs to stand for those of at most so many others. In a wider hunt, it would give
+/// up on each feature and lead after one try.
+const PROCESSES_MAX: u64 = 64;
+/// A lesson may claim any count, and no product of counts and costs may overflow.
+const RUNS_MAX: u64 = 1 << 20;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
@@ -71,8 +77,8 @@ pub(super) struct Strategy {
     /// A running mean of what a turn costs, in events.
     usual_cost: u64,
     runs: u64,
-    /// The hunt's processes have made at least so many runs between them.
-    pub hunt_runs: u64,
+    /// The hunt's processes have made about so many runs between them.
+    hunt_runs: u64,
 }
 
 impl Strategy {
@@ -96,6 +102,12 @@ impl Strategy {
             catalog,
             rng,
         }
+    }
+
+    pub fn set_hunt_runs(&mut self, runs: u64) {
+        self.hunt_runs = runs;
+        let elsewhere = (runs.saturating_sub(self.runs) / self.runs.max(1)).min(PROCESSES_MAX);
+        (self.features.runs_elsewhere, self.leads.runs_elsewhere) = (elsewhere, elsewhere);
     }
 
     /// A plan from the family and the specialist whose turn it is.
@@ -204,30 +216,49 @@ impl Strategy {
         Ok((outcome, seen))
     }
 
-    /// Learns from a run that passed. Returns the features that no earlier run had shown. The
+    /// Learns from a run that passed. Returns what no earlier run had shown, the most telling first. The
     /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
-    pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures, _: &Outcome) -> Vec<u64> {
+    pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures) -> Vec<Seen> {
         self.runs += 1;
-        let plan = Rc::new(candidate.plan);
+        let (plan, mut new) = (Rc::new(candidate.plan), Vec::new());
         if candidate.follows_lead {
             self.leads.charge(seen.cost / self.usual_cost, &seen.leads);
         }
         for (symptom, moment) in seen.leads {
             let run = Entry::new(&plan, moment, Detail::None, seen.cost);
-            self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
+            let nth = self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
+            new.extend(nth.map(|nth| Seen::Lead { symptom, nth, moment, events: seen.cost }));
         }
         self.features.cues.add(seen.cues);
         self.features.sites.add(seen.sites);
         self.features.settled = seen.settled;
-        let new = self.features.add(&plan, seen.hits, &mut self.rng);
+        let mut hits = self.features.add(&plan, seen.hits, &mut self.rng);
+        // A new feature is worth less the more of its kind there are.
+        hits.sort_by_key(|hit| self.features.count(hit.signal));
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {
-            // A new feature is worth less the more of its kind there are.
-            let worth =
-                |&(signal, _): &(Signal, u64)| 1_000_000 / (100 + self.features.count(signal));
-            let reward = new.iter().map(worth).max().unwrap_or(0) as u64;
+            let worth = |hit: &Hit| 1_000_000 / (100 + self.features.count(hit.signal));
+            let reward = hits.first().map_or(0, worth) as u64;
             self.families[family].specialists.reward(specialist, reward);
         }
-        new.into_iter().map(|(_, id)| id).collect()
+        new.extend(hits.into_iter().map(Seen::Feature));
+        new
+    }
+
+    /// Learns what another process's run of this plan showed, as about so many runs have by now.
+    pub fn learn_lesson(&mut self, plan: Plan, seen: Vec<Seen>, runs: u64) {
+        let plan = Rc::new(plan);
+        for seen in seen {
+            match seen {
+                Seen::Feature(hit) if self.rules.guided.signals.contains(&hit.signal) => {
+                    self.features.add_new(&plan, &hit, runs.clamp(1, RUNS_MAX));
+                }
+                Seen::Feature(_) => {}
+                Seen::Lead { symptom, moment, events, .. } => {
+                    let run = Entry::new(&plan, moment, Detail::None, events);
+                    self.leads.add(symptom, run, true, &mut self.rng);
+                }
+            }
+        }
     }
 
     /// What each specialist has earned, by name, for a later search to start from.

@@ -212,7 +212,7 @@ pub(crate) struct GuidedRules {
 ///
 /// Several are made of *markers*. A marker is a probe, the shape of a log line, a kind of message,
 /// a role that was gained or a boot, when it comes on a node that has not had it lately.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Signal {
     /// A node had a marker for the first or second time, or got a stale message of some kind.

@@ -219,7 +219,7 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
         let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
         let mut search =
             Search::new::<Lab<SyncsTooEarly>>(profile, Seed(seed), &Default::default());
-        search.set_hunt_runs(hunt_runs);
+        search.hear::<Lab<SyncsTooEarly>>(reprise_plan::News { hunt_runs, lessons: Vec::new() });
         let is_extreme = |_: &u32| {
             let prepared = search.prepare(SearchStep::Propose).unwrap();
             let size = prepared.plan().settings["width"];

@@ -10,21 +10,16 @@ use crate::{Batch, Gaps, Goal, GuidedTotals, Mode, Profile, Yield};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, NodeId, Plan, RunPoint, SearchStep, Seed, Span};
+use reprise_plan::{Catalog, Plan, SearchStep, Seed, Span};
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 /// In a mixed hunt, short runs get this many times the CPU time of reference seeds, which find far
 /// fewer bugs for their cost. See journal/spending-by-yield.md.
-const GUIDED_PER_REFERENCE: f64 = 10.0;
+pub(crate) const GUIDED_PER_REFERENCE: f64 = 10.0;
 /// In a hunt with no reference seeds, a seed stands for this many short runs.
 const STEPS_PER_SEED: u32 = 200;
-/// One step in so many may be the second run of a candidate for the corpus. Early in a search most
-/// runs are candidates, and a second run finds nothing but nondeterminism, so the rest wait.
-const STEPS_PER_CONFIRMATION: u64 = 32;
-/// One in so many of the short runs that neither fail nor enter the corpus is run twice.
-const PASSES_PER_SAMPLE: u64 = 100;
 /// A searcher remembers this many entries for a farm to share. A local hunt never asks for them.
 const UNSHARED_MAX: usize = 512;
 /// So many processes in a row may end before they begin a run.
@@ -72,8 +67,6 @@ pub struct Searcher {
     shared: Arc<Mutex<Shared>>,
     catalog: Catalog,
     goal: Goal,
-    /// Any plan under its profile, for what it reports.
-    reference_plan: Option<Plan>,
     /// By the profile's variant.
     whole_calms: BTreeMap<String, Span>,
     mode: Mode,
@@ -85,14 +78,14 @@ pub struct Searcher {
     /// The seconds that it was given before any seed had earned them.
     advance: f64,
     steps: u64,
-    /// How many of its plans the corpus has taken as candidates.
-    plans_offered: u64,
+    /// The latest step whose run passed, and was made twice.
+    repeated_at: u64,
     /// The latest step that went beyond the fault budget.
     went_beyond_at: u64,
     false_starts: u32,
     /// The JSON of the plan that the latest step was about. It is empty if none began.
     latest_plan: Vec<u8>,
-    /// The entries that this searcher has confirmed or run on a new build, for a farm to share.
+    /// The entries that this searcher has found or run on a new build, for a farm to share.
     unshared: VecDeque<Arc<Entry>>,
 }
 
@@ -103,7 +96,6 @@ impl Searcher {
             shared,
             catalog,
             goal: goal.clone(),
-            reference_plan: None,
             whole_calms: BTreeMap::new(),
             mode: goal.mode,
             rng: Rng::with_seed(reprise_plan::salted(seed.0)),
@@ -111,7 +103,7 @@ impl Searcher {
             credit: 0.0,
             advance: 0.0,
             steps: 0,
-            plans_offered: 0,
+            repeated_at: 0,
             went_beyond_at: 0,
             false_starts: 0,
             latest_plan: Vec::new(),
@@ -171,11 +163,7 @@ impl Searcher {
         let mut results = Batch::default();
         self.steps += 1;
         self.latest_plan.clear();
-        let may_confirm = self.steps.is_multiple_of(STEPS_PER_CONFIRMATION);
-        match may_confirm.then(|| self.shared().corpus.next_to_confirm()).flatten() {
-            Some(entry) => self.confirm(runner, &entry, &mut results)?,
-            None => self.explore(runner, &mut results)?,
-        }
+        self.explore(runner, &mut results)?;
         self.credit -= f64::from(self.mode != Mode::Mixed);
         Ok(self.account(results))
     }
@@ -192,18 +180,10 @@ impl Searcher {
         Ok(self.account(results))
     }
 
-    /// Gives the best of the corpus's candidates its second run, unless none is waiting.
-    pub fn confirm_next(&mut self, runner: &mut Runner) -> Result<Option<Batch>, RunError> {
-        let Some(entry) = self.shared().corpus.next_to_confirm() else { return Ok(None) };
-        let mut results = Batch::default();
-        self.confirm(runner, &entry, &mut results)?;
-        Ok(Some(self.account(results)))
-    }
-
     fn account(&mut self, mut results: Batch) -> Batch {
         self.unshared.drain(..self.unshared.len().saturating_sub(UNSHARED_MAX));
         let totals = &mut results.tally.totals;
-        totals.guided.cpu = totals.cpu;
+        totals.guided.cpu = totals.cpu.saturating_sub(totals.recheck_cpu);
         if self.mode == Mode::Mixed {
             self.credit -= totals.cpu.as_secs_f64();
         }
@@ -213,13 +193,6 @@ impl Searcher {
     /// What it has in common with the hunt's other searchers.
     pub fn shared(&self) -> MutexGuard<'_, Shared> {
         self.shared.lock().expect("no searcher panics while it holds the corpus")
-    }
-
-    fn reference_plan(&mut self, runner: &mut Runner) -> Result<&Plan, RunError> {
-        Ok(match &mut self.reference_plan {
-            Some(plan) => plan,
-            none => none.insert(runner.expand(Seed(0), Profile::text(&self.goal.profile))?),
-        })
     }
 
     /// The calm that the profile gives a plan, which the search may have shortened.
@@ -238,16 +211,15 @@ impl Searcher {
                 let (seed, shares) = (Seed(self.rng.u64(..)), self.shared().corpus.shares.clone());
                 (
                     runner.start_search(seed, Profile::text(&self.goal.profile), shares)?,
-                    Schedule::new(),
+                    Schedule::new(&self.shared().corpus),
                 )
             }
         };
-        let (source, hunt_runs) = {
+        let (news, source) = {
             let mut shared = self.shared.lock().expect("see `shared`");
-            (schedule.next(&mut shared.corpus, &mut self.rng), schedule.hunt_runs(&shared.corpus))
+            (schedule.news(&shared.corpus), schedule.next(&mut shared.corpus, &mut self.rng))
         };
-        let result =
-            self.request(&source).map(|step| runner.search_step(&mut process, step, hunt_runs));
+        let result = request(&source).map(|step| runner.search_step(&mut process, step, news));
         match &result {
             Some(Ok(result)) => self.latest_plan.clone_from(&result.plan),
             Some(Err(_)) => process.unfinished_plan().clone_into(&mut self.latest_plan),
@@ -257,12 +229,11 @@ impl Searcher {
         match (result, source) {
             (Some(Ok(mut result)), source) => {
                 let name = result.specialist.take().unwrap_or_else(|| source.name().into());
-                let (cpu, offered) = (result.cpu, self.plans_offered);
+                let cpu = result.cpu;
                 self.charge_precedents(&source, &result.end);
                 self.take_result(runner, result, &source, batch)?;
                 let totals = &mut batch.tally.totals;
-                let GuidedTotals { runs, failed, .. } = totals.guided;
-                let new_plans = self.plans_offered - offered;
+                let GuidedTotals { runs, failed, plans_added: new_plans, .. } = totals.guided;
                 totals.specialists.insert(name, Yield { runs, cpu, new_plans, failed });
                 Ok(())
             }
@@ -283,22 +254,6 @@ impl Searcher {
         let events = if let StepEnd::Finished(run) = end { run.events } else { 0 };
         let id = if let Source::Precedent(entry, _) = source { Some(entry.id()) } else { None };
         self.shared().corpus.precedents.charge(id, events);
-    }
-
-    /// `None` if this driver cannot read the source's plan.
-    fn request(&mut self, source: &Source) -> Option<SearchStep> {
-        Some(match source {
-            Source::Propose => SearchStep::Propose,
-            Source::Replay(entry) => SearchStep::Replay(plan_of(entry)?, entry.fingerprint.clone()),
-            Source::Precedent(entry, false) => SearchStep::Adopt(plan_of(entry)?),
-            Source::Precedent(entry, true) => SearchStep::Vary(plan_of(entry)?),
-            Source::Mutate(entry, Some(point)) => SearchStep::Mutate(plan_of(entry)?, *point),
-            Source::Mutate(entry, None) => {
-                let plan = plan_of(entry)?;
-                let at = self.rng.choice(&plan.faults).map_or(plan.calm_at, |fault| fault.at);
-                SearchStep::Mutate(plan, RunPoint { at, node: NodeId(self.rng.u8(..)) })
-            }
-        })
     }
 
     fn take_result(
@@ -337,14 +292,11 @@ impl Searcher {
         if run.ignored {
             self.check_ignored(runner, parse(&plan)?, batch)?;
         }
-        match source {
-            Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch),
-            _ if self.offer(runner, &plan, &run) => Ok(()),
-            _ if run.trace_hash.0.is_multiple_of(PASSES_PER_SAMPLE) => {
-                self.repeat(runner, parse(&plan)?, run.trace_hash, batch).map(drop)
-            }
-            _ => Ok(()),
-        }
+        let is_new = match source {
+            Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch)?,
+            _ => self.offer(runner, &plan, &run, batch),
+        };
+        self.repeat_a_sample(runner, &plan, (run.trace_hash, is_new), batch)
     }
 
     /// Handles a step that ended before its run began. A crash here has no plan that could replay
@@ -364,6 +316,17 @@ impl Searcher {
         };
         Err(RunError::Process(why))
     }
+}
+
+/// `None` if this driver cannot read the source's plan.
+fn request(source: &Source) -> Option<SearchStep> {
+    Some(match source {
+        Source::Propose => SearchStep::Propose,
+        Source::Replay(entry) => SearchStep::Replay(plan_of(entry)?, entry.fingerprint.clone()),
+        Source::Precedent(entry, false) => SearchStep::Adopt(plan_of(entry)?),
+        Source::Precedent(entry, true) => SearchStep::Vary(plan_of(entry)?),
+        Source::Mutate(entry, point) => SearchStep::Mutate(plan_of(entry)?, *point),
+    })
 }
 
 fn plan_of(entry: &Entry) -> Option<Box<Plan>> {

@@ -4,7 +4,7 @@ use super::process::{Process, misunderstood};
 use super::runner::FRESH;
 use super::{RunError, Runner, crash};
 use reprise_plan::protocol::{Reply, Request};
-use reprise_plan::{Failure, FailureKind, GuidedRun, SearchStep, Seed, Shares};
+use reprise_plan::{Failure, FailureKind, GuidedRun, News, SearchStep, Seed, Shares};
 use std::borrow::Cow;
 use std::time::Duration;
 
@@ -73,19 +73,18 @@ impl Runner {
     }
 
     /// Makes one short run. A step that the build refuses is a [`RunError::Invalid`].
-    /// [`Request::Search`] explains `hunt_runs`.
     pub fn search_step(
         &self,
         search: &mut SearchProcess,
         step: SearchStep,
-        hunt_runs: u32,
+        news: News,
     ) -> Result<StepResult, RunError> {
         let SearchProcess { process, seed, profile, shares, steps, first_peak_memory, plan } =
             search;
         let (profile, shares) = (profile.as_deref().map(Cow::Borrowed), std::mem::take(shares));
         let is_of_precedent = matches!(step, SearchStep::Adopt(_) | SearchStep::Vary(_));
         let request =
-            Request::Search { seed: *seed, profile, shares, hunt_runs, step, limits: self.limits };
+            Request::Search { seed: *seed, profile, shares, news, step, limits: self.limits };
         plan.clear();
         let mut specialist = None;
         let reply = process.ask(&request, &mut |line| {
