@@ -2,8 +2,8 @@
 //! trusted.
 
 use crate::api::{
-    Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX, NewToken, Piece,
-    Source, Submission,
+    CommitBuild, Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX,
+    NewToken, Piece, Source, Submission,
 };
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, RecheckTask, Tally};
@@ -43,6 +43,11 @@ fn name(field: &str, text: &str) -> Result<(), String> {
     require(fits, &format!("`{field}` must be 1 to 128 bytes of printable text"))
 }
 
+fn check_path(path: &str) -> Result<(), String> {
+    let fits = path.len() <= 1024 && !path.contains(char::is_control);
+    require(fits, "a description's path must be printable, and at most 1024 bytes")
+}
+
 fn within(bytes: usize, what: &str, value: &impl Serialize) -> Result<(), String> {
     match serde_json::to_vec(value) {
         Ok(json) if depth(&json) > DEPTH_MAX => {
@@ -79,6 +84,18 @@ impl NewToken {
         name("name", &self.name)?;
         name("secret", &self.secret.0)?;
         require(self.secret.0.len() >= 16, "a token's secret must have at least 16 characters")
+    }
+}
+
+impl CommitBuild {
+    pub(crate) fn check_commit(commit: &str) -> Result<(), String> {
+        name("commit", commit)
+    }
+
+    pub(crate) fn check(&self, commit: &str) -> Result<(), String> {
+        CommitBuild::check_commit(commit)?;
+        name("system", &self.system)?;
+        check_path(&self.package)
     }
 }
 
@@ -154,6 +171,7 @@ impl Source {
             "`parents` may have at most 1250 commits, with 16 parents each",
         )?;
         within(4 << 10, "the list of repositories", &self.repositories)?;
+        check_path(&self.description)?;
         let is_printable = self.branch.len() <= 255 && !self.branch.contains(char::is_control);
         require(is_printable, "a branch's name must be printable, and at most 255 bytes")?;
         let is_of_branch = !(self.is_modified || self.branch.is_empty());
