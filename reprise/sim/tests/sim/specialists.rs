@@ -4,7 +4,9 @@ use crate::lab::{Lab, Toy, ms};
 use crate::say;
 use reprise::{Answer, Attempt, ClientEvent, Clients, Inspector, Observation, Profile, Search};
 use reprise_host::{Event, Host, Node, NodeId, TimerId, margin};
-use reprise_plan::{Action, Burst, Fault, Pick, Plan, SearchStep, Seed, Target, Violation};
+use reprise_plan::{
+    Action, Burst, Fault, GuidedRun, Lesson, News, Pick, Plan, SearchStep, Seed, Target, Violation,
+};
 
 /// A profile that names an unknown specialist is told the known ones.
 fn specialists() -> Vec<String> {
@@ -219,7 +221,7 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
         let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
         let mut search =
             Search::new::<Lab<SyncsTooEarly>>(profile, Seed(seed), &Default::default());
-        search.hear::<Lab<SyncsTooEarly>>(reprise_plan::News { hunt_runs, lessons: Vec::new() });
+        search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs, lessons: Vec::new() });
         let is_extreme = |_: &u32| {
             let prepared = search.prepare(SearchStep::Propose).unwrap();
             let size = prepared.plan().settings["width"];
@@ -231,4 +233,63 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
     let [alone, among_many]: [usize; 2] =
         [0, 4000].map(|runs| (0..10).map(|seed| by_specialist(seed, runs)).sum());
     assert!(among_many > alone, "{among_many} and {alone}");
+}
+
+/// A search with every specialist, and the runs of its next so many steps.
+fn runs_of(seed: u64, lessons: Vec<Lesson>, count: usize) -> Vec<(Plan, Box<GuidedRun>)> {
+    let profile = Profile::parse::<Lab<SyncsTooEarly>>("aim.episode_gap = ['1ms', '500ms']");
+    let mut search =
+        Search::new::<Lab<SyncsTooEarly>>(profile.unwrap(), Seed(seed), &Default::default());
+    search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs: 1_000, lessons });
+    let run = |_| {
+        let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
+        loop {
+            let plan = prepared.plan().clone();
+            match search.run::<Lab<SyncsTooEarly>>(prepared, &mut ()).expect("every plan is valid")
+            {
+                Attempt::Again(again) => prepared = *again,
+                Attempt::Finished(run) => break (plan, run),
+            }
+        }
+    };
+    (0..count).map(run).collect()
+}
+
+fn lessons(runs: &[(Plan, Box<GuidedRun>)]) -> Vec<Lesson> {
+    let lesson = |(plan, run): &(Plan, Box<GuidedRun>)| Lesson {
+        plan: plan.to_json(),
+        sightings: run.sightings.clone(),
+        runs: 1,
+    };
+    runs.iter().map(lesson).collect()
+}
+
+#[test]
+fn a_search_goes_on_from_features_that_it_was_only_told_of() {
+    let teacher = runs_of(0, Vec::new(), 150);
+    let told = teacher.iter().flat_map(|(_, run)| &run.features[..run.sightings.len()]);
+    let told = Vec::from_iter(told);
+    let [alone, taught] = [Vec::new(), lessons(&teacher)].map(|lessons| {
+        let runs = runs_of(1, lessons, 150);
+        let features = runs.iter().flat_map(|(_, run)| &run.features);
+        let is_mutation = |plan: &Plan| teacher.iter().any(|(parent, _)| parent.luck == plan.luck);
+        let mutations = runs.iter().filter(|(plan, _)| is_mutation(plan)).count();
+        (features.filter(|feature| told.contains(feature)).count(), mutations)
+    });
+    assert!(matches!((alone, taught), ((1.., 0), (0, 1..))), "{alone:?}, {taught:?}");
+}
+
+#[test]
+fn no_lesson_makes_a_search_crash_or_propose_an_invalid_plan() {
+    let teacher = runs_of(0, Vec::new(), 50);
+    for (old, new) in
+        [("0", "9"), (",1", ",4000000000"), ("\",0,", "\",200,"), ("s\"", "d\""), ("[", "")]
+    {
+        let mut lessons = lessons(&teacher);
+        for lesson in &mut lessons {
+            lesson.runs = u64::MAX;
+            lesson.sightings.iter_mut().for_each(|text| text.0 = text.0.replace(old, new));
+        }
+        runs_of(1, lessons, 60);
+    }
 }

@@ -269,18 +269,22 @@ impl Searcher {
         }
         self.false_starts = 0;
         batch.tally.totals.guided.runs += 1;
-        let is_whole = matches!(&end, StepEnd::Finished(run) if !run.cut_short);
-        batch.tally.totals.guided.cut_short += u64::from(!is_whole);
         let mut run = match end {
             StepEnd::Finished(run) => run,
             StepEnd::Died(failure) => {
                 let plan = self.with_whole_calm(runner, parse(&plan)?, &failure, batch)?;
+                // Without one, it has passed all its checks with the whole calm.
+                batch.tally.totals.guided.cut_short += u64::from(plan.is_some());
                 return plan
                     .map_or(Ok(()), |plan| self.check_failure(runner, plan, *failure, batch));
             }
             // Only a failure that other processes repeat is the system's fault.
-            StepEnd::Vanished => return self.check_with_whole_calm(runner, parse(&plan)?, batch),
+            StepEnd::Vanished => {
+                batch.tally.totals.guided.cut_short += 1;
+                return self.check_with_whole_calm(runner, parse(&plan)?, batch);
+            }
         };
+        batch.tally.totals.guided.cut_short += u64::from(run.cut_short);
         batch.tally.add_guided_coverage(&run);
         if let Some(shares) = run.shares.take() {
             self.shared().corpus.shares = shares;
