@@ -17,21 +17,27 @@ mod standing;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod trials;
 
 pub(super) use capacity::TIMES_WIDER;
 pub(super) use lookout::{Missed, is_in_doubt};
 pub(super) use peers::{Peers, are_linked};
 
-use super::timeouts::{LATENESS_MEMORY, OUTAGE_MIN, PROBATION, START_STALL_MIN, STOP_MIN, TICK};
-use crate::chain::{MAJORITY, NodeSet};
+use super::timeouts::{
+    LATENESS_MEMORY, OUTAGE_MIN, PROBATION, RETRANSMISSION, START_STALL_MIN, STOP_MIN, TICK,
+};
+use crate::chain::{MAJORITY, NodeSet, all_nodes};
 use crate::{Chain, Member, NODES, Settings, Slowness, Status};
 use blind_spots::BlindSpots;
-use capacity::Capacity;
+use capacity::{Capacity, MOVING};
 use distrust::Distrust;
 use lookout::Lookout;
 use losses::Losses;
 use meters::{EventMeter, Stopwatch, SyncMeter};
 use reprise_host::{Instant, NodeId, Span};
+
+/// A link that carries fewer bytes a second than this is slow for some other reason than its load.
+const TRICKLE: u32 = 4 << 10;
 
 /// A member's assessment of its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +102,8 @@ pub(super) struct Health {
     pub(super) peers: Peers,
     pub(super) distrust: Distrust,
     pub(super) capacity: Capacity,
+    /// Whom that found narrow at the last tick.
+    narrow: NodeSet,
     pub(super) lookout: Lookout,
     pub(super) losses: Losses,
     pub(super) syncs: SyncMeter,
@@ -105,10 +113,14 @@ pub(super) struct Health {
     /// Whether this node asks for a race, and whether it or a peer does.
     pub(super) calls_race: bool,
     pub(super) is_racing: bool,
+    /// When this node last had late work.
+    late_work_at: Option<Instant>,
     /// Whether some link loses messages, so that all should be tried alike.
     pub(super) tries_links: bool,
     /// How long a client's request may take before the members are pinged.
     pub(super) patience: Span,
+    /// How often links are tried during a race.
+    pub(super) trial_period: Span,
     /// When this node last saw its chain's own work stand still, and whether any node has lately.
     late_at: Option<Instant>,
     pub(super) is_chain_late: bool,
@@ -136,12 +148,14 @@ struct Watched {
     since: Instant,
     /// When it was last seen to commit, or to have a good reason not to.
     progress_at: Instant,
-    has_served: bool,
+    /// The longest that its disks and links may have needed since. It stands when they become quick again.
+    answer_time: Span,
+    serves_since: Option<Instant>,
     /// How many other members held the oldest uncommitted entry at the last tick.
     holders: usize,
     /// For how long the tail's round of renewals has been open, though all members are up.
     unrenewed_for: Span,
-    /// For how long none of its entries has committed, whatever the reason.
+    /// For how long none of its entries has committed, though all members had room for them.
     uncommitted_for: Span,
 }
 
@@ -153,6 +167,7 @@ impl Health {
             peers: Peers::new(me, Span::millis(settings.silence_ms)),
             distrust: Distrust::default(),
             capacity: Capacity::default(),
+            narrow: NodeSet::default(),
             lookout: Lookout::default(),
             losses: Losses::default(),
             syncs: SyncMeter::default(),
@@ -161,8 +176,10 @@ impl Health {
             events: EventMeter::default(),
             calls_race: false,
             is_racing: false,
+            late_work_at: None,
             tries_links: false,
             patience: Span::millis(settings.slow_ms),
+            trial_period: TICK,
             late_at: None,
             is_chain_late: false,
             has_stopped: false,
@@ -202,7 +219,8 @@ impl Health {
             chain,
             since: now,
             progress_at: now,
-            has_served: false,
+            answer_time: Span::ZERO,
+            serves_since: None,
             holders: 0,
             unrenewed_for: Span::ZERO,
             uncommitted_for: Span::ZERO,
@@ -216,9 +234,10 @@ impl Health {
         self.has_stopped = false;
     }
 
-    /// How long this node has been in its chain.
-    pub(super) fn member_for(&self, now: Instant) -> Span {
-        self.watched.as_ref().map_or(Span::ZERO, |watched| now.since(watched.since))
+    /// How long this node has seen its chain serve.
+    pub(super) fn served_for(&self, now: Instant) -> Span {
+        let since = self.watched.as_ref().and_then(|watched| watched.serves_since);
+        since.map_or(Span::ZERO, |since| now.since(since))
     }
 
     pub(super) fn ticked_at(&self) -> Instant {
@@ -230,8 +249,10 @@ impl Health {
         let elapsed = now.since(self.ticked_at).min(TICK * 2);
         self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
         let allowance = self.capacity.allowance(self.me, &self.peers, now);
+        let slack = self.race(now).queueing();
+        self.peers.silence = Span::millis(self.settings.silence_ms) + slack;
         self.peers.tick(allowance, sample.draining_links, now);
-        self.losses.tick(&self.peers, elapsed <= TICK + TICK / 4, now);
+        self.losses.tick(now);
         let before = core::mem::replace(&mut self.sample, sample);
         self.ticked_at = now;
         self.tick_capacity(now);
@@ -254,14 +275,35 @@ impl Health {
     }
 
     fn tick_capacity(&mut self, now: Instant) {
-        let members = self.watched.iter().flat_map(|it| it.chain.nodes()).collect();
+        let members = match &self.watched {
+            Some(watched) => watched.chain.nodes().collect(),
+            // While writes are slowed for a node that is catching up, its links set the pace too.
+            None if self.slow.is_none()
+                && self.peers.heard(now).any(|(_, peer)| peer.slows_writes) =>
+            {
+                all_nodes().collect()
+            }
+            None => NodeSet::default(),
+        };
         let is_suspect = self.score > Span::ZERO;
+        if self.is_racing {
+            // The kernel holds the first few kilobytes, so a very narrow link fills with no backlog.
+            let (queueing, (full, carried)) =
+                (self.race(now).queueing_links(), &mut self.sample.link_usage);
+            queueing
+                .iter()
+                .filter(|to| carried[to.index()] >= TRICKLE)
+                .for_each(|to| full.insert(to));
+        }
         self.capacity.tick((self.me, members), &self.sample, is_suspect, &self.peers, now);
+        self.narrow = self.capacity.narrow_nodes(self.me, self.sample.last_chain, &self.peers, now);
     }
 
     /// The chain is late if no entry has committed for a whole tick, or the tail's round stays open.
     fn watch_lateness(&mut self, before: &Sample, elapsed: Span, now: Instant) {
         let limit = self.outage_limit();
+        let is_congested =
+            self.watched.as_ref().is_some_and(|it| self.is_congested(&it.chain, now));
         if let Some(watched) = &mut self.watched {
             // A member that is silent, or deaf, may answer as soon as it is back.
             let reachable: NodeSet = self.peers.reachable(now).map(|(node, _)| node).collect();
@@ -274,8 +316,11 @@ impl Health {
             let stands_still = !before.is_idle
                 && before.last > before.committed
                 && self.sample.committed == before.committed;
-            watched.uncommitted_for =
-                if stands_still { watched.uncommitted_for + elapsed } else { Span::ZERO };
+            watched.uncommitted_for = if stands_still && !is_congested {
+                watched.uncommitted_for + elapsed
+            } else {
+                Span::ZERO
+            };
             if stands_still || watched.unrenewed_for >= limit / 2 {
                 self.late_at = Some(now);
             }
@@ -295,23 +340,39 @@ impl Health {
             self.peers.heard(now).any(|(_, it)| it.proposing && it.promised == chain.epoch);
         let has_reason = sample.is_idle || is_forming || self.is_congested(chain, now);
         let hops = || chain.nodes().zip(chain.nodes().skip(1));
-        let has_reason = has_reason || hops().any(|(from, to)| self.is_crossing(from, to, now));
+        let has_reason = has_reason
+            || hops().any(|(from, to)| {
+                self.is_crossing(from, to, now) || self.may_share_a_queue(from, to, now)
+            });
         let members = || self.peers.heard(now).filter(|it| chain.nodes().any(|node| node == it.0));
         let holders = members().filter(|(_, it)| it.last_position.index > sample.committed).count();
         let is_loaded = members().any(|(node, _)| self.peers.is_loaded(node, now));
+        let is_member = |node| chain.nodes().any(|member| member == node);
+        let answer_time = (!has_committed && !has_reason).then(|| self.answer_time(now, is_member));
         let watched = self.watched.as_mut().expect("checked above");
+        watched.answer_time = answer_time.map_or(Span::ZERO, |time| time.max(watched.answer_time));
         // On narrow links a long entry takes a while over each of them.
         let is_on_its_way =
             holders > core::mem::replace(&mut watched.holders, holders) && is_loaded;
         if has_committed || has_reason || is_on_its_way {
             watched.progress_at = now;
         }
-        watched.has_served = sample.is_serving;
+        watched.serves_since = watched.serves_since.or(sample.is_serving.then_some(now));
     }
 
     /// Whether data is on its way over this link of a thin network.
     pub(super) fn is_crossing(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
-        self.capacity.is_crossing(self.me, (from, to), &self.peers, now)
+        let mut crawling = self.capacity.crawling_links(self.me, &self.peers, now);
+        crawling.any(|(sender, receiver, rate)| (sender, receiver) == (from, to) && rate >= MOVING)
+    }
+
+    /// Whether messages that have left may be waiting behind what one end exchanges with another node.
+    /// They may as well be lost, so this excuses only so long a stop.
+    fn may_share_a_queue(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
+        let mut crawling = self.capacity.crawling_links(self.me, &self.peers, now);
+        crawling.any(|(sender, receiver, _)| (sender == from) != (receiver == to))
+            && !self.is_crossing(from, to, now)
+            && self.watched.as_ref().is_none_or(|watched| watched.uncommitted_for < RETRANSMISSION)
     }
 
     fn has_chain_stopped(&self, now: Instant) -> bool {
@@ -364,9 +425,9 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at, has_served, unrenewed_for, .. } =
+        let Watched { chain, since, progress_at, answer_time, serves_since, unrenewed_for, .. } =
             self.watched.as_ref()?;
-        let silence = Span::millis(self.settings.silence_ms);
+        let silence = self.peers.silence;
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
             let evict = |reason| Some(Verdict::Evict(other.node, reason));
@@ -388,7 +449,7 @@ impl Health {
             slow = slow.or(status.slow.map(|cause| (other.node, cause)));
         }
         let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
-        let stall = if *has_served { stall } else { stall.max(START_STALL_MIN) };
+        let stall = if serves_since.is_some() { stall } else { stall.max(START_STALL_MIN) };
         let is_member = |node| chain.nodes().any(|member| member == node);
         Some(match slow {
             Some((node, cause)) if self.can_do_without(node, now) => {
@@ -403,7 +464,9 @@ impl Health {
                 )
             }
             _ if self.is_congested(chain, now) => Verdict::Overloaded,
-            _ if waited >= stall && waited >= stall + self.answer_time(now, is_member) => {
+            _ if waited >= stall + *answer_time
+                && waited >= stall + self.answer_time(now, is_member) =>
+            {
                 Verdict::Stalled
             }
             _ if *unrenewed_for >= self.outage_limit()
