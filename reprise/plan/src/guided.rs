@@ -84,6 +84,9 @@ pub struct GuidedRun {
     pub violation: Option<Violation>,
     /// Whether it met a violation that its plan says to ignore.
     pub ignored: bool,
+    /// The symptoms of those violations. A build of an earlier version does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignored_symptoms: Vec<crate::IgnoredSymptom>,
     /// See [`Outcome::cut_short`](crate::Outcome::cut_short).
     #[serde(default)]
     pub cut_short: bool,

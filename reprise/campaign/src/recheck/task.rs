@@ -188,7 +188,8 @@ impl RecheckTask {
     /// Whether a hunt with this goal need not make it, since only gates have met the finding, and each has
     /// inherited it. Its failures would otherwise be run again by every later gate.
     pub fn is_needless_for(&self, goal: &Goal) -> bool {
-        !self.sources.is_empty()
+        self.gone_on.is_none()
+            && !self.sources.is_empty()
             && self.sources.keys().all(|name| self.is_answered_for(name, goal, false))
     }
 

@@ -459,8 +459,8 @@ fn add_known_bugs(
     to_ignore: Vec<StoredFinding>,
 ) -> Result<Duration> {
     let before = reprise_campaign::total_cpu();
-    // A comparison of two builds needs every receipt, and named seeds have no budget to save.
-    if args.base.is_some() || !args.ignore.is_empty() || args.seeds.is_some() {
+    // `--ignore` may name a declared bug, and named seeds have no budget to save.
+    if !args.ignore.is_empty() || args.seeds.is_some() {
         add_declared_bugs(goal, build, args.jobs)?;
     } else {
         expect_declared_bugs(goal, build, args.jobs)?;

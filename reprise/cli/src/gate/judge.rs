@@ -202,7 +202,7 @@ impl<'a> Judge<'a> {
         if goal.base.is_none() && ignored.all(|ignored| ignored.first_build.is_none()) {
             return Ok(!has_look_alike);
         }
-        let known = known_bugs(self.state, goal, symptom, (self.change, self.base.id()))?;
+        let known = known_bugs(self.state, goal, symptom, self.change, [self.base, self.head])?;
         let has_known_bugs = !known.is_empty();
         let mut runner = Runner::new(self.head);
         let mut error = None;

@@ -4,12 +4,13 @@
 //! hides no look-alike from the comparison. If it shows it only on the change, the user has knowingly accepted
 //! a new bug.
 
+use crate::ignored::standing;
 use crate::show::note;
 use anyhow::Result;
 use reprise_campaign::{Goal, IgnoredFinding, Profile, State, StoredFinding};
-use reprise_driver::runner::{BuildId, Run};
+use reprise_driver::runner::{Build, BuildId, Run};
 use reprise_driver::triage::{
-    Change, FailureType, FindingId, Known, Receipt, TriageError, reproduce,
+    Change, FailureType, FindingId, Known, Receipt, Standing, TriageError, reproduce,
 };
 use reprise_plan::{Catalog, DeclaredBug, FailureKind, Plan};
 use std::cmp::Reverse;
@@ -23,7 +24,8 @@ pub fn known_bugs(
     state: &State,
     goal: &Goal,
     failure_type: &FailureType,
-    (change, base): (Change<'_>, &BuildId),
+    change: Change<'_>,
+    [base, head]: [&Build; 2],
 ) -> Result<Vec<Known>> {
     let mut known = Vec::new();
     for ignored in goal.ignore.iter().filter(|ignored| ignored.matches(failure_type)) {
@@ -31,12 +33,29 @@ pub fn known_bugs(
         let times_named = goal.ignore.iter().filter(|other| other.id == ignored.id).count();
         let declared = declaration_of(&ignored.id, change);
         let is_named = declared.is_none() || times_named > 1;
+        let bug = match declared.filter(|_| ignored.awaits_replay) {
+            Some(declared) => match standing(change.head, head, declared)? {
+                Standing::Shown(all) => all
+                    .into_iter()
+                    .find(|(own, _)| *own == ignored.failure_type)
+                    .map(|(_, bug)| bug),
+                Standing::NotShown(why) | Standing::Refused(why) => {
+                    note(format_args!(
+                        "note: the declared bug `{}` excuses nothing: {why}",
+                        declared.name
+                    ));
+                    None
+                }
+            },
+            None => Some(ignored.bug.clone()),
+        };
+        let Some(bug) = bug else { continue };
         let on_base = match declared {
             _ if is_named && history.iter().any(is_blamed) => Some(None),
             Some(declared) => of_declaration(declared, change)?,
-            None => of_finding(ignored, &history, (change, base))?,
+            None => of_finding(ignored, &history, (change, base.id()))?,
         };
-        if on_base == Some(None) && ignored.bug.is_only_words(failure_type) {
+        if on_base == Some(None) && bug.is_only_words(failure_type) {
             note(format_args!(
                 "note: {} excuses nothing, since it needs no fault and has no probe; to accept every bug \
                  with its symptom, add `report.ignore = [{}]` to the profile",
@@ -44,7 +63,7 @@ pub fn known_bugs(
                 ignored.profile_entry()
             ));
         }
-        known.extend(on_base.map(|on_base| Known { bug: ignored.bug.clone(), on_base }));
+        known.extend(on_base.map(|on_base| Known { bug, on_base }));
     }
     Ok(known)
 }
@@ -73,7 +92,7 @@ pub fn symptoms_of_base(
     }
     for symptom in &of_other_bases - &symptoms {
         match change.base_still_shows(&symptom, &earlier_receipts(state, goal, &symptom)?) {
-            // No verdict rests on this list, so what is found within the budget will do.
+            // Each failure needs its receipt anyway, so what is found within the budget will do.
             Err(TriageError::Stopped) => break,
             shows => symptoms.extend(shows?.then_some(symptom)),
         }

@@ -340,3 +340,22 @@ fn later_gates_keep_an_inherited_bugs_name_and_run_none_of_its_failures_again() 
     let recheck = gate(4, &[])["rechecks"][0].take();
     assert!(number(&recheck["rerun"]) > 20 && recheck["rerun"] == recheck["recorded"], "{recheck}");
 }
+
+#[test]
+fn a_gate_replays_a_declaration_only_for_a_failure_and_a_stale_one_excuses_nothing() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let elsewhere = OLD.replace("0..5000", "5000..10000");
+    workdir.plant("base", &[]);
+    for (bug, status) in [(OLD, 0), (&elsewhere, 1)] {
+        let head = workdir.plant("head", &[bug, declaration]);
+        let reply = workdir
+            .run(&format!("hunt {head} --base ./base --runs 300 -j1 --state {status} --json"));
+        assert_eq!(reply.json(status)["findings"][0]["origin"].is_null(), status == 0);
+        assert_eq!(
+            reply.errors().contains("`old` excuses nothing"),
+            status == 1,
+            "{}",
+            reply.errors()
+        );
+    }
+}

@@ -166,15 +166,18 @@ fn an_ignored_failure_that_cannot_be_compared_with_the_first_build_is_no_pass() 
 /// A common twin of the rare bug would give the very same runs.
 #[test]
 fn an_ignored_bug_that_becomes_far_likelier_is_not_called_introduced() {
-    let workdir = Workdir::new();
-    let hunt = |name, one_in| {
-        let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
-        format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
-    };
-    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 50)))["findings"][0]["id"].take();
-    let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    let listed = &later["findings"][0];
-    assert!(listed["origin"] == "undecided" && listed["set_apart"].is_string(), "{listed:#}");
+    for before in [20, 50] {
+        let workdir = Workdir::new();
+        let hunt = |name, one_in| {
+            let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
+            format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
+        };
+        let rare = workdir.json(1, &format!("{} 0..200", hunt("rare", before)));
+        let later =
+            format!("{} 0..9 --ignore {}", hunt("common", 1), text(&rare["findings"][0]["id"]));
+        let listed = workdir.json(1, &later)["findings"][0].take();
+        assert!(listed["origin"] == "undecided" && listed["set_apart"].is_string(), "{listed:#}");
+    }
 }
 
 #[test]

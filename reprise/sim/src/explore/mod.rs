@@ -28,8 +28,8 @@ use crate::{Profile, Rng, System, Watcher, catalog};
 use fingerprint::Fingerprinter;
 use repair::{cap, repair};
 use reprise_plan::{
-    Catalog, Fingerprint, GuidedRun, News, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed,
-    Shares, Span,
+    Catalog, Fingerprint, GuidedRun, IgnoredSymptom, News, NodeId, Plan, PlanError, RunPoint,
+    SearchStep, Seed, Shares, Span,
 };
 use sightings::Seen;
 use std::collections::BTreeMap;
@@ -189,6 +189,10 @@ impl Search {
             events: outcome.events,
             violation: outcome.violation,
             ignored: outcome.ignored.is_some(),
+            ignored_symptoms: (outcome.ignored.into_iter())
+                .map(|first| IgnoredSymptom { property: first.property, symptom: first.symptom })
+                .chain(outcome.also_ignored)
+                .collect(),
             cut_short: outcome.cut_short,
             features: new.iter().map(Seen::id).collect(),
             sightings: sightings::write(&new, &self.catalog),

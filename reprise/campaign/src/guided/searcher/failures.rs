@@ -3,9 +3,8 @@
 use super::{Searcher, failure_id};
 use crate::Batch;
 use reprise_driver::runner::{Input, Run, RunError, Runner, SPIN, unrepeated_in_search};
-use reprise_driver::triage::{FailureType, KnownBug, Witness, symptoms};
-use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, Plan};
-use std::collections::BTreeSet;
+use reprise_driver::triage::{FailureType, KnownBug, Witness};
+use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, IgnoredSymptom, Plan};
 
 impl Searcher {
     /// A plan that killed its process may have a shortened calm, in which variations of it could
@@ -94,18 +93,16 @@ impl Searcher {
         &mut self,
         runner: &mut Runner,
         plan: Plan,
+        ignored: &[IgnoredSymptom],
         batch: &mut Batch,
     ) -> Result<(), RunError> {
-        let passed = self.goal.passed_symptoms().into_iter().filter(|it| KnownBug::can_learn(it));
-        let mut shown = BTreeSet::from_iter(passed.cloned());
-        // One run tells which it has, and saves one for each of the others.
-        if shown.len() > 2 {
-            let whole = Plan { calm_for: self.whole_calm(runner, &plan)?, ..plan.clone() };
-            let run = runner.run(&Input::Plan(&whole))?;
-            self.goal.charge_for_failure(&run, &mut batch.tally.totals);
-            shown = &shown & &symptoms(&run);
-        }
-        let mut left_out = self.set_apart(runner, &plan, |it| shown.contains(it), batch)?;
+        let may_show = |sought: &FailureType| {
+            let is_it = |own: &IgnoredSymptom| {
+                own.property == sought.property && own.symptom == sought.symptom
+            };
+            KnownBug::can_learn(sought) && (ignored.is_empty() || ignored.iter().any(is_it))
+        };
+        let mut left_out = self.set_apart(runner, &plan, may_show, batch)?;
         left_out.retain(|witness| {
             let failure_type = FailureType::of(witness.failure());
             self.is_compared(&failure_type) || self.is_sampled(&failure_type)

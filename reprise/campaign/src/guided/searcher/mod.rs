@@ -294,7 +294,7 @@ impl Searcher {
         }
         self.note_gaps(runner, &plan, &run, batch)?;
         if run.ignored {
-            self.check_ignored(runner, parse(&plan)?, batch)?;
+            self.check_ignored(runner, parse(&plan)?, &run.ignored_symptoms, batch)?;
         }
         let is_new = match source {
             Source::Replay(entry) => self.take_replay(runner, entry, &plan, &run, batch)?,

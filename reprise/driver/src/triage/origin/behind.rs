@@ -45,7 +45,7 @@ impl Change<'_> {
         loop {
             let round = Vec::from_iter(plans.by_ref().take(SEEDS_PER_ROUND));
             let known = common.len();
-            // What is found within the budget is worth having, since no verdict rests on it.
+            // What is found within the budget is worth having, since each failure needs its receipt anyway.
             let shown_by = |plan: &Plan| {
                 let mut shown = BTreeSet::new();
                 match go_past(&base, plan, &common, &mut shown) {

@@ -231,6 +231,7 @@ impl Search<'_> {
         let base = self.ready.base;
         for Receipt { plan, bug, .. } in std::mem::take(&mut self.earlier) {
             let Some(bug) = bug.filter(|bug| !self.known().contains(&bug)) else { continue };
+            // A variation has the same kinds of fault as its plan.
             let is_its = |run: &Run| {
                 has_symptom(run, self.failure_type)
                     && bug.receipt(base.catalog(), &plan, run).is_ok()

@@ -65,7 +65,8 @@ impl Screen {
         Ok(is_suspicious.then_some(suspect))
     }
 
-    /// Each round of lucks drops the quarter that has failed least on the change alone.
+    /// Each round of lucks drops the quarter that has failed least on the change alone, and any that has fallen
+    /// behind or can no longer reach a suspicious lead.
     fn with_greatest_lead(self, change: Change<'_>) -> Result<Option<(i64, Suspect)>, TriageError> {
         let mut leads = Vec::from_iter(self.0.into_iter().map(|suspect| (0, suspect)));
         let mut events = 0;
@@ -80,7 +81,13 @@ impl Screen {
             }
             events += round.events;
             leads.sort_by_key(|(lead, _)| -lead);
-            leads.truncate(if events < EVENTS_MAX { leads.len() - leads.len() / 4 } else { 2 });
+            let least = (SUSPICIOUS_LEAD - (LUCKS_MAX - 1 - luck) as i64).max(0);
+            let hopeful = leads.iter().filter(|(lead, _)| *lead >= least).count();
+            if hopeful == 0 {
+                break;
+            }
+            let room = if events < EVENTS_MAX { leads.len() - leads.len() / 4 } else { 2 };
+            leads.truncate(hopeful.min(room));
         }
         Ok(leads.into_iter().next())
     }
