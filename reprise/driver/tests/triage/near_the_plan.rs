@@ -6,12 +6,14 @@ use crate::toy::{Bug, Toy, fault, fresh, plan, wipe_then_crash};
 use BugOrigin::{Inherited, Introduced, Undecided};
 use reprise_driver::runner::Run;
 use reprise_driver::triage::{
-    BugOrigin, Change, Oracle, ShrunkFailure, TriageError, Verdict, verify,
+    BugOrigin, Change, FailureType, KnownBug, Oracle, Receipt, ShrunkFailure, TriageError, Verdict,
+    verify,
 };
 use reprise_plan::{
     Action, Catalog, CrashPoint, Fault, NodeId, Plan, SiteInfo, Span, Target, Trigger, Violation,
 };
 use std::ops::Range;
+use std::sync::atomic::Ordering::SeqCst;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// A toy that fails if a rule says so of a fault and a draw below 1,000. Each edit has other draws.
@@ -348,5 +350,57 @@ impl Oracle for OtherTrace {
         let mut run = self.0.run(plan)?;
         run.trace_hash.0 += 1;
         Ok(run)
+    }
+}
+
+/// An earlier gate has learnt the bug that both builds have, and the change's rare failure matches its filter.
+#[test]
+fn an_earlier_receipt_does_not_clear_a_fragile_failure_of_a_change_that_keeps_the_schedule() {
+    let with = |rare| ruled(0, move |fault, draw| draw < rare || fault.lasts >= Span::secs(9));
+    let common = |luck| Plan { faults: vec![crash_for(9_000)], ..plan(luck, []) };
+    let (base, head) = (with(0), with(1));
+    let stale = FailureType::of(&base.run(&common(0)).unwrap().failure.unwrap());
+    let (plan, bug) = (common(0), Some(KnownBug::declared(&common(0), None, &[])));
+    let earlier = vec![Receipt { plan, bug, failures: 1 }];
+    let rare = failure_of_the_change([&base, &head], &crash_for(100), 0).plan;
+    let judge = |plans: Vec<Plan>| {
+        let change = Change { base: &base, head: &head };
+        change.judge(&stale, Vec::new(), earlier.clone(), plans).unwrap().unexcused
+    };
+    assert!(judge((0..20).map(common).collect()).is_none());
+    assert_eq!(judge((0..20).map(common).chain([rare]).collect()).unwrap().place, 20);
+}
+
+/// It needs no fault and reaches no probe of its own, so no filter can stand for it.
+#[test]
+fn a_bug_with_no_filter_is_inherited_if_the_base_fails_each_plan_under_some_luck() {
+    let plans_of = |head: &Faultless| {
+        let plans = (0..).map(|luck| Plan { faults: Vec::new(), ..plan(luck, []) });
+        Vec::from_iter(plans.filter(|plan| head.run(plan).unwrap().failure.is_some()).take(40))
+    };
+    let head = Faultless(edited(1, &[]), 2);
+    for (one_in, is_excused) in [(2, true), (40, false)] {
+        let base = Faultless(edited(0, &[]), one_in);
+        let found = unexcused(Change { base: &base, head: &head }, &plans_of(&head));
+        assert_eq!(found.is_none(), is_excused, "{one_in}");
+        let runs = usize::MAX - head.0.runs_left.swap(usize::MAX, SeqCst);
+        assert!(!is_excused || runs < 1_000, "{runs} runs");
+    }
+}
+
+/// A toy that fails one in so many runs, whatever their plans.
+struct Faultless(Toy, u64);
+
+impl Oracle for Faultless {
+    fn catalog(&self) -> &Catalog {
+        self.0.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let draw = xxh3_64(format!("{} {}", plan.luck, self.0.edit).as_bytes());
+        let stale = || Violation::new("reads", "stale", "it is old").into();
+        let mut run = self.0.run(plan)?;
+        (run.trace_hash.0, run.events) = (self.0.edit, run.events + self.0.edit);
+        Ok(Run { failure: draw.is_multiple_of(self.1).then(stale), ..run })
     }
 }

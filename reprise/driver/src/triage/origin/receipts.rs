@@ -32,6 +32,11 @@ const ROUND: usize = 64;
 const LUCKS_MAX: u64 = 8;
 /// So many failures that match no filter wait for those which are cheaper to learn from.
 const WAITING_MAX: usize = 256;
+/// Once the base has had no answer to so many, the next is shrunk at once, since the change is likely to blame.
+const UNANSWERED_MAX: usize = 8;
+/// A change has left the schedule alone if the base repeats so many failures for each that it does not. Any
+/// of the rest is then suspicious.
+const REPEATS_PER_SUSPECT: usize = 8;
 /// If a failure can do without a filter, shrinking for one takes at most these, or about ten core-seconds.
 const LEARNING_EVENTS_MAX: u64 = 15_000_000;
 
@@ -189,15 +194,16 @@ impl Search<'_> {
                 return Ok(Some(unexcused));
             }
         }
-        let counts = [self.repeats(), self.unrepeated];
-        let suspect = std::mem::take(&mut self.screen).most_suspicious(self.ready, counts)?;
+        let is_schedule_kept = self.repeats() >= REPEATS_PER_SUSPECT * self.unrepeated;
+        let screen = std::mem::take(&mut self.screen);
+        let suspect = screen.most_suspicious(self.ready, is_schedule_kept)?;
         let Some(Suspect { place, witness, .. }) = suspect else { return Ok(None) };
         let (shrunk, attribution) = self.compare_near(&witness, &[])?;
-        // It has its receipt. A few failures near its plan, or none, say nothing against that.
+        // It has its receipt. After a shift of schedule, a few failures near its plan say nothing against that.
         let is_outnumbered =
             attribution.failed as i64 > attribution.failed_on_base as i64 + SUSPICIOUS_LEAD;
         let is_vetoed = attribution.origin != BugOrigin::Inherited
-            && (is_outnumbered || attribution.variations == 0);
+            && (is_schedule_kept || is_outnumbered || attribution.variations == 0);
         Ok(is_vetoed.then_some(Unexcused { place, shrunk: Some(shrunk), attribution }))
     }
 
@@ -266,8 +272,10 @@ impl Search<'_> {
     fn inherit_all(&mut self) -> Result<Option<Unexcused>, TriageError> {
         let mut studied = BTreeSet::new();
         loop {
+            let unanswered = self.waiting.iter().filter(|suspect| studied.contains(&suspect.place));
+            let has_many = unanswered.count() >= UNANSWERED_MAX;
             self.waiting.sort_by_key(|Suspect { place, witness, fails_on_base }| {
-                Reverse((studied.contains(place), !fails_on_base, witness.run.events))
+                Reverse((studied.contains(place) != has_many, !fails_on_base, witness.run.events))
             });
             let Some(suspect) = self.waiting.pop() else { return Ok(None) };
             let (place, filters) = (suspect.place, self.inherited.len());
@@ -297,19 +305,13 @@ impl Search<'_> {
             return self.add_repeat(&witness.plan);
         }
         let is_alike = follow_the_same_faults(witness, &of_base);
-        let has = |search: &Self, answer: Result<(), Refusal>| {
-            let catalog = search.ready.base.catalog();
-            search
-                .known()
-                .iter()
-                .any(|bug| bug.receipt(catalog, &of_base.plan, &of_base.run) == answer)
-        };
-        let is_needless = has(self, Ok(())) || (is_alike && has(self, Err(Refusal::OnlyWords)));
-        if !is_needless {
+        let answers = self.answers_to(&of_base);
+        let has_only_words = answers.contains(&Err(Refusal::OnlyWords));
+        if !(answers.contains(&Ok(())) || is_alike && has_only_words) {
             self.learn(&of_base, if is_alike { LEARNING_EVENTS_MAX } else { u64::MAX })?;
         }
         // Where there is a filter, a failure that does not match it may be of another bug.
-        if is_alike && !has(self, Ok(())) {
+        if is_alike && !self.answers_to(&of_base).contains(&Ok(())) {
             self.add_repeat(&of_base.plan)?;
             self.plans_shared += 1;
             self.screen.add(suspect);
@@ -317,6 +319,11 @@ impl Search<'_> {
             self.waiting.push(suspect);
         }
         Ok(())
+    }
+
+    /// What each known bug makes of a failure of the base.
+    fn answers_to(&self, Witness { plan, run }: &Witness) -> Vec<Result<(), Refusal>> {
+        self.known().iter().map(|bug| bug.receipt(self.ready.base.catalog(), plan, run)).collect()
     }
 
     /// A failure in a witness's words, under its plan with the same luck or another.

@@ -18,9 +18,6 @@ const EVENTS_MAX: u64 = 8_000_000;
 pub(super) const SUSPICIOUS_LEAD: i64 = 3;
 /// The best of many suspects has that lead by chance, so it must show another under so many new variations.
 const CONFIRMATIONS: usize = 32;
-/// A change has left the schedule alone if the base repeats so many failures for each that it does not. Any
-/// of the rest is then suspicious.
-const REPEATS_PER_SUSPECT: usize = 8;
 
 /// A failure that the base does not repeat.
 #[derive(Clone)]
@@ -49,14 +46,12 @@ impl Screen {
         self.0.iter().filter(|suspect| !suspect.fails_on_base).count() >= SUSPECTS_MAX
     }
 
-    /// The suspect that is worth shrinking, if any is. The base has repeated so many of the other failures,
-    /// and so many not.
+    /// The suspect that is worth shrinking, if any is. If the change has kept the schedule, one always is.
     pub fn most_suspicious(
         mut self,
         change: Change<'_>,
-        [repeated, unrepeated]: [usize; 2],
+        is_schedule_kept: bool,
     ) -> Result<Option<Suspect>, TriageError> {
-        let is_schedule_kept = repeated >= REPEATS_PER_SUSPECT * unrepeated;
         // After a shift of schedule, such a plan has already spoken for the change.
         self.0.retain(|suspect| is_schedule_kept || !suspect.fails_on_base);
         let Some((lead, suspect)) = self.with_greatest_lead(change)? else { return Ok(None) };
