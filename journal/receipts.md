@@ -45,3 +45,5 @@ No trial has judged all 28 cases of `cargo xtask gate` yet. Three were cut off b
 With `ties-go-to-higher-nodes`, three harmless edits have been `undecided`, so the goal of 12 passes in 14 is probably missed. A harmless gate also costs far more than the earlier design's mean of 713, though that had a budget of 40.
 We have not measured where the cost goes. Each filter takes a shrink and a comparison, a gate makes about fifteen, and none is kept for the next gate against that base.
 The veto of `heartbeat-at-every-tick` is for a fifth more failures. Demanding that the change fail twice as often in all would lift it, and defer more twins; that was not tried.
+
+[The next entry](learning-a-base-once.md) measures that cost, and takes back the weight of shared failures.
