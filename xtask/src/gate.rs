@@ -28,7 +28,7 @@ const PLANTED: [&str; 14] = [
     "lease-wait-by-applied-chain",
 ];
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     driver: driver::Choice,
@@ -65,8 +65,9 @@ pub fn run(args: &Args) -> Result<()> {
     changes.retain(|patch| args.only.is_empty() || args.only.contains(&name_of(patch)));
     let (first, others) = changes.split_at(args.learning.min(changes.len()));
     let (mut wrong, mut learnt) = (Vec::new(), None);
+    let alone = Args { jobs: args.jobs * args.at_once as u32, ..args.clone() };
     for patch in first {
-        wrong.extend(judge(&driver, args, &base, patch, learnt.as_deref())?);
+        wrong.extend(judge(&driver, &alone, &base, patch, learnt.as_deref())?);
         learnt = Some(args.out.join(name_of(patch)));
     }
     let waiting = Mutex::new(others.iter());
