@@ -38,8 +38,9 @@ fn a_wrong_reply_is_followed_into_its_server_whose_log_can_be_read() {
 
     let story = workdir.run(&format!("explain {id}")).text(1);
     let story = Vec::from_iter(story.split_whitespace()).join(" ");
-    for words in ["vault answered at", "having finished no sync", "It had restarted", " for GET /k"]
-    {
+    let key = story.split_once("reply to `read ").unwrap().1.split('`').next().unwrap();
+    let (request, reply) = (format!(": GET /{key} "), format!(" for GET /{key}: "));
+    for words in ["vault answered at", "having finished", "It had restarted", &request, &reply] {
         assert!(story.contains(words), "{words}: {story}");
     }
     assert!(!story.contains("HTTP/1"), "{story}");

@@ -79,6 +79,12 @@ pub fn payload(label: &str, detail: &str) -> String {
     }
 }
 
+/// The path of the call that a line about HTTP or gRPC begins with, such as `/k1` in `404 for GET /k1: {}`.
+pub fn call_in(detail: &str) -> Option<&str> {
+    let head = detail.split(": ").next()?.split("; ").next()?;
+    head.rsplit(' ').next().filter(|path| path.starts_with('/'))
+}
+
 /// What set an event off, as a phrase that follows its actor's name.
 pub fn trigger(event: &TraceEvent) -> String {
     let what = payload(&event.label, &event.detail);

@@ -1,8 +1,10 @@
 //! The outline of a whole run: who handled what, when, and because of which event.
 
+use crate::explain::words;
 use reprise_plan::{Actor, EventKind, Span, TraceEvent, TraceHash};
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use xxhash_rust::xxh3::xxh3_64;
 
 /// A chain of causes is followed for at most this many steps.
 const CHAIN_LIMIT: usize = 24;
@@ -15,6 +17,8 @@ pub struct Link {
     pub kind: EventKind,
     pub label: Rc<str>,
     pub from: Option<Actor>,
+    /// A hash of the name of the call that its bytes belong to, if they are of HTTP or gRPC.
+    pub call: Option<u32>,
     pub cause: Option<u64>,
     /// The hash of the run up to here, by which two runs are compared.
     pub hash: TraceHash,
@@ -35,7 +39,9 @@ impl Links {
             label
         });
         let TraceEvent { number, at, actor, kind, from, cause, hash, .. } = *event;
-        self.all.push(Link { number, at, actor, kind, label, from, cause, hash });
+        let name = words::call_in(&event.detail).filter(|_| kind == EventKind::Connection);
+        let call = name.map(|name| xxh3_64(name.as_bytes()) as u32);
+        self.all.push(Link { number, at, actor, kind, label, from, call, cause, hash });
     }
 
     pub fn all(&self) -> &[Link] {

@@ -27,10 +27,15 @@ impl<'a> Answer<'a> {
         {
             return None;
         }
-        let request =
-            chain[1..].iter().find(|link| link.from.is_some_and(|from| names.is_client(from)));
-        let is_its = |link: &&Link| (link.actor, link.from) == (sent.actor, Some(received.actor));
-        Some(Answer { server, sent, asked: request.copied().filter(is_its) })
+        let is_its_request = |link: &&Link| {
+            (link.actor, link.from, link.call) == (sent.actor, Some(received.actor), received.call)
+        };
+        let is_from_client = |link: &&Link| link.from.is_some_and(|from| names.is_client(from));
+        let cause = chain[1..].iter().copied().find(is_from_client).filter(is_its_request);
+        // The work of another request may have set the reply off. The call's name then tells.
+        let earlier = &summary.links.all()[..=summary.links.position(sent.number)?];
+        let namesake = || received.call.and_then(|_| earlier.iter().rfind(is_its_request));
+        Some(Answer { server, sent, asked: cause.or_else(namesake) })
     }
 
     /// The reply in the last piece of evidence.
