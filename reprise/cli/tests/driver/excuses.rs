@@ -97,12 +97,18 @@ fn a_twin_that_is_gone_fails_no_hunt_though_the_old_bug_fails_some_of_its_plans(
     };
     let base = hunt("base", 3, "# no twin");
     let gate = workdir.json(1, &format!("{} --base ./base", hunt("head", 3, TWIN)));
-    for one_in in [2, 4, 5, 7] {
+    for one_in in [4, 5, 7] {
         workdir.json(0, &hunt("fixed", one_in, "# no twin"));
         let edited = workdir.json(1, &hunt("edited", one_in, TWIN));
         assert_eq!(edited["findings"][0]["id"], gate["findings"][0]["id"]);
     }
     workdir.json(0, &base);
+
+    // Near the twin's plan this build's old bug is four times as likely, which a twin would explain as well.
+    let likelier = workdir.json(1, &hunt("likelier", 2, "# no twin"))["findings"][0].take();
+    let counts = ["failed", "failed_on_base"].map(|name| number(&likelier["comparison"][name]));
+    assert!(likelier["comparison"]["doubt"] == "base_fails_too", "{likelier:#}");
+    assert!(likelier["origin"] == "undecided" && counts[0] > 3 * counts[1], "{likelier:#}");
 }
 
 /// Hunts a build with these bugs, and gives the options of a gate that ignores what that finds.

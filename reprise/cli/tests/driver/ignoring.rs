@@ -176,7 +176,10 @@ fn an_ignored_bug_that_becomes_far_likelier_is_not_called_introduced() {
         let later =
             format!("{} 0..9 --ignore {}", hunt("common", 1), text(&rare["findings"][0]["id"]));
         let listed = workdir.json(1, &later)["findings"][0].take();
-        assert!(listed["origin"] == "undecided" && listed["set_apart"].is_string(), "{listed:#}");
+        // It is listed for a veto, or for missing a probe that its few failures had in common.
+        let misses_a_probe = text(&listed["set_apart"]).contains("it does not reach");
+        let origin = listed["origin"].as_str();
+        assert_eq!(origin, (!misses_a_probe).then_some("undecided"), "{listed:#}");
     }
 }
 
@@ -221,7 +224,7 @@ fn a_new_and_common_bug_is_not_taken_for_another_way_to_the_ignored_one() {
     let hunt = plant_a_common_twin(&workdir, &known);
     let both = workdir.json(1, &format!("{hunt} --ignore {}", text(&known["id"])));
     assert!(
-        text(&both["findings"][0]["set_apart"]).contains("it needs no"),
+        text(&both["findings"][0]["set_apart"]).ends_with("it does not reach follower.late_copy"),
         "{:#}",
         both["findings"][0]
     );
@@ -256,7 +259,10 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
 
     workdir.write("bugs.toml", &profile);
     let listed = workdir.json(1, &hunt)["findings"][0].take();
-    assert!(text(&listed["set_apart"]).contains("it needs no"), "{listed:#}");
+    assert!(
+        text(&listed["set_apart"]).ends_with("it does not reach follower.late_copy"),
+        "{listed:#}"
+    );
 }
 
 #[test]
