@@ -340,7 +340,8 @@ fn a_new_bug_is_not_hidden_by_plans_that_name_what_the_change_added() {
             new_bug_among(&base, &head, edit)
         })
     });
-    assert_eq!(found, [[None, Some(BugOrigin::Introduced)]; 4]);
+    // The new bug's crash can also lead to the old one, so the change is held up, and not blamed.
+    assert_eq!(found, [[None, Some(BugOrigin::Undecided)]; 4]);
 }
 
 #[test]
