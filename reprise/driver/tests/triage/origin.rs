@@ -3,8 +3,8 @@
 use crate::toy::{Bug, Toy, fault, plan, wipe_then_crash};
 use reprise_driver::runner::{Run, RunError};
 use reprise_driver::triage::{
-    BugOrigin, Change, Doubt, FailureType, Judgement, Oracle, Receipt, ShrunkFailure, TriageError,
-    Unexcused, analyse,
+    Attribution, BugOrigin, Change, Doubt, FailureType, Judgement, Oracle, Receipt, ShrunkFailure,
+    TriageError, Unexcused, analyse,
 };
 use reprise_plan::{
     Action, Catalog, FailureKind, Fault, IgnoredSymptom, Pick, Plan, PlanError, Setting, Span,
@@ -65,13 +65,15 @@ fn one_failure_of_a_new_bug_is_found_among_those_of_an_old_one_in_the_same_words
         plans.extend(new.next());
         let found = unexcused(Change { base: &base, head: &head }, &plans).unwrap();
         assert_eq!(found.place, count);
-        assert_eq!(
-            found.attribution.origin,
-            BugOrigin::Introduced,
-            "{edit}: {}",
-            found.attribution
-        );
         assert_eq!(head.culprit(&found.shrunk.unwrap().plan), Some(Bug::BadSnapshot));
+        // Some variations lose the wipe, and then meet the old bug on both builds.
+        let Attribution { origin, doubt, failed, failed_on_base, .. } = found.attribution;
+        assert!(origin == BugOrigin::Introduced || doubt == Some(Doubt::BaseFailsToo));
+        assert!(failed >= 8 && failed > 4 * failed_on_base, "{failed} to {failed_on_base}");
+
+        let (base, head) = (Toy::with(&[]), edited(edit, &[Bug::BadSnapshot]));
+        let alone = unexcused(Change { base: &base, head: &head }, &plans[count..]).unwrap();
+        assert_eq!(alone.attribution.origin, BugOrigin::Introduced);
     }
 }
 
