@@ -10,10 +10,12 @@ const OPTIONS: &str = "guest/tester.rs --edition=2024 -Copt-level=2 -Cpanic=abor
 fn main() {
     println!("cargo::rerun-if-changed=guest/tester.rs");
     println!("cargo::rerun-if-changed=guest/numbers.rs");
+    println!("cargo::rerun-if-changed=guest/probe.rs");
     let variable = |name| env::var_os(name).expect("cargo sets it");
     for (name, options) in [
         ("libvoidstar.so", "--cfg=library --crate-type=cdylib"),
         ("stop-faults", "--cfg=command -Ctarget-feature=+crt-static"),
+        ("probe", "--cfg=probe -Ctarget-feature=+crt-static"),
     ] {
         let mut rustc = Command::new(variable("RUSTC"));
         rustc.args(OPTIONS.split(' ').chain(options.split(' ')));

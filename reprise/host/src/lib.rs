@@ -30,8 +30,8 @@ pub use host::{
     UNREAD_TIMEOUT, UNSENT_BYTES_MAX,
 };
 pub use machine::{
-    Attributes, FileTree, Keepalive, Machine, Metadata, Party, Patches, PathError, SocketError,
-    SocketId, SocketState, address_of, node_at,
+    Attributes, FileTree, Keepalive, MACHINES_MAX, Machine, Metadata, Party, Patches, PathError,
+    SocketError, SocketId, SocketState, address_of, inode_on, split_inode,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
 pub use scheduling::{AccessStall, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site};

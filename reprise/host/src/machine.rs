@@ -10,19 +10,23 @@ use alloc::vec::Vec;
 use core::any::Any;
 use core::net::Ipv4Addr;
 
-/// A simulated machine's IP address: node 0 is 10.0.0.1.
+/// How many machines a run can have. A set of them fits in 32 bits.
+pub const MACHINES_MAX: u8 = 32;
+
+/// A simulated machine's IP address, unless its system gives it another: node 0 is 10.0.0.1.
 pub const fn address_of(node: NodeId) -> Ipv4Addr {
     Ipv4Addr::new(10, 0, 0, node.0 + 1)
 }
 
-/// The machine that would have this address. A system may have fewer machines than that.
-///
-/// Node 0 is also 127.0.10.1, and so on, for programs that trust only loopback addresses.
-pub const fn node_at(address: Ipv4Addr) -> Option<NodeId> {
-    match address.octets() {
-        [10, 0, 0, number @ 1..=16] | [127, 0, 10, number @ 1..=16] => Some(NodeId(number - 1)),
-        _ => None,
-    }
+/// The number under which other machines know an inode of this machine's disk.
+pub const fn inode_on(keeper: NodeId, inode: u64) -> u64 {
+    (keeper.0 as u64 + 1) << 32 | inode
+}
+
+/// The machine and its own number for an inode, if [`inode_on`] has made this number.
+pub fn split_inode(inode: u64) -> Option<(NodeId, u64)> {
+    let keeper = u8::try_from(inode >> 32).ok()?.checked_sub(1)?;
+    Some((NodeId(keeper), inode & u64::from(u32::MAX)))
 }
 
 /// Which of the simulator's patches to an executable's code are in place. A program that fails with
@@ -144,6 +148,12 @@ pub trait Machine: crate::Scheduling {
     /// before asking again.
     fn ask_for_quiet(&mut self, length: Span) -> Option<Span>;
 
+    /// Keeps faults away until this caller releases them. Those in force are left to end.
+    fn hold_faults(&mut self, caller: u32);
+
+    /// Ends that caller's hold on faults. If it has none, this ends everybody's.
+    fn release_faults(&mut self, caller: u32);
+
     /// Which version of its program the machine has installed. It is zero until an `upgrade` fault.
     fn version(&self) -> u8;
 
@@ -168,6 +178,11 @@ pub trait Machine: crate::Scheduling {
     /// The machine's disk.
     fn files(&mut self) -> Arc<dyn FileTree>;
 
+    /// Another machine's disk, for the folders that the two share. It can be used even while that
+    /// machine is off. Each change through it is durable at once, and its inodes are numbered by
+    /// [`inode_on`].
+    fn files_of(&mut self, keeper: NodeId) -> Arc<dyn FileTree>;
+
     /// A place for what an operating system keeps in memory. It outlives a process, and a power
     /// loss empties it.
     fn volatile_state(&mut self) -> &mut Option<Arc<dyn Any + Send + Sync>>;
@@ -189,6 +204,10 @@ pub trait Machine: crate::Scheduling {
 
     /// The same, from a port to which the caller has bound the socket, if it has.
     fn connect_from(&mut self, own_port: Option<u16>, to: NodeId, port: u16) -> SocketId;
+
+    /// Connects at once and past the network, as a Unix socket in a shared folder does. No fault of
+    /// the network affects the connection, and a power loss closes it. `None` if nothing listens.
+    fn connect_directly(&mut self, to: NodeId, port: u16) -> Option<SocketId>;
 
     /// Sends as many of `bytes` as the peer has room for, and says how many that was.
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError>;

@@ -1,12 +1,15 @@
-//! Guest code through which programs reach the tester. `build.rs` makes two files of it: the library
-//! that Antithesis's SDKs look for, and the command that asks for a quiet period. Neither links a C
-//! library, so they suit any program. `src/kernel/tester_calls.rs` answers their system calls.
+//! Guest code through which programs reach the tester. `build.rs` makes three files of it: the library
+//! that Antithesis's SDKs look for, the command that asks for a quiet period, and a [`probe`]. None
+//! links a C library, so they suit any program. `src/kernel/tester_calls.rs` answers their system calls.
 
 #![no_std]
 #![no_main]
 #![allow(dead_code, reason = "each file uses only some of the numbers")]
 
 include!("numbers.rs");
+
+#[cfg(probe)]
+mod probe;
 
 fn call(number: u32, first: u64, second: u64) {
     // SAFETY: the simulator checks the addresses that it is given.

@@ -12,6 +12,7 @@
 //! - `root` has the installed files that lie beneath each node's disk.
 //! - `sys` holds all the `unsafe` code.
 
+mod cluster;
 mod errno;
 mod image;
 mod io;
@@ -25,10 +26,12 @@ mod root;
 mod slab;
 mod sys;
 
+pub use cluster::{Balancer, Cluster, HostName, Named, Subnet};
 pub use image::Image;
 pub use io::SDK_OUTPUTS;
+pub use io::mounts::Mount;
 pub use io::replies::Reply;
-pub use kernel::tester_calls::{SDK_LIBRARY, STOP_FAULTS_COMMAND};
+pub use kernel::tester_calls::{PROBE_COMMAND, SDK_LIBRARY, STOP_FAULTS_COMMAND};
 pub use kernel::{User, interpreter_of, signal_number};
 pub use loader::{Dependencies, LoadError, dependencies, rewrite};
 pub use log_line::{is_rust_panic, readable_line};

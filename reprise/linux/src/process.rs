@@ -1,12 +1,13 @@
 //! A running program as a node of the simulator.
 
 use crate::kernel::{Kernel, Running};
-use crate::{EntryId, Image, Stack, User};
+use crate::{Cluster, EntryId, Image, Mount, Stack, User};
 use reprise_host::{Event, Host, Node, NodeId, SocketId, Span};
 use std::collections::BTreeMap;
+use std::rc::Rc;
 
 /// How to start a process.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Default)]
 pub struct Command {
     /// The path of an executable in the [`Image`], or of a script.
     pub program: String,
@@ -22,6 +23,10 @@ pub struct Command {
     pub root: EntryId,
     /// Whom it runs as.
     pub user: User,
+    /// The folders that the machine shares with others, and its own mounts within those.
+    pub mounts: Vec<Mount>,
+    /// The machines among which it runs.
+    pub cluster: Rc<Cluster>,
 }
 
 /// How to run a further command beside a process, as `docker exec` does.

@@ -2,7 +2,7 @@
 //!
 //! Commands are named by their place in the description, which is also their processes' tag.
 
-use crate::description::{CommandKind as Kind, MACHINES_MAX, TestCommand};
+use crate::description::{CommandKind as Kind, TestCommand};
 use crate::loaded::loaded;
 use crate::pack::trial;
 use reprise::{NodeId, Rng, Span, Violation};
@@ -78,8 +78,10 @@ pub fn has_commands(machine: NodeId) -> bool {
 /// For each machine with commands, how many machines' room no other uses. Spares and the operator
 /// need some too.
 fn spare_machines() -> usize {
+    /// The simulator has eight processes for each of so many.
+    const ROOMS: usize = 16;
     let machines = (0..loaded().description.machines.len() as u8).map(NodeId);
-    let unused = MACHINES_MAX.saturating_sub(machines.len() + 2);
+    let unused = ROOMS.saturating_sub(machines.len() + 2);
     unused / machines.filter(|&machine| has_commands(machine)).count()
 }
 

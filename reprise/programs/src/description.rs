@@ -6,11 +6,13 @@ use crate::checks::replies::{SeenReplies, UsualReplies};
 use crate::clients::ReadyMade;
 use crate::unused::UnusedInput;
 use reprise_host::{NodeId, Span};
+use reprise_linux::{Balancer, EntryId, HostName, Subnet};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 
 /// How many nodes, clients and final commands a system can have in all.
-pub const MACHINES_MAX: usize = 16;
+pub const MACHINES_MAX: usize = reprise_host::MACHINES_MAX as usize;
 
 /// A file's contents, by their place in the bundle's list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,9 +21,13 @@ pub struct BlobId(pub usize);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
     pub name: String,
-    /// The nodes, and after them the machines of client programs and of final commands.
+    /// The nodes, and after them the spared servers, the client programs and the final commands.
     pub machines: Vec<Machine>,
+    /// How many of them faults strike.
     pub nodes: u8,
+    pub network: Network,
+    /// Those that machines mount.
+    pub folders: Vec<Folder>,
     /// The encoded [`reprise_linux::Table`] of the machines' roots.
     pub roots: BlobId,
     /// The executables and libraries that runs are expected to load.
@@ -67,6 +73,39 @@ pub struct Description {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Network {
+    pub subnet: Subnet,
+    /// The first address of each machine, and after those the operator's.
+    pub addresses: Vec<Ipv4Addr>,
+    pub names: Vec<HostName>,
+    pub balancers: Vec<Balancer>,
+}
+
+/// A folder or a file that machines mount.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Folder {
+    /// The root that has its first contents, at [`Folder::CONTENTS`].
+    pub root: EntryId,
+    /// The machines on whose disks a run may keep it, each with its place there.
+    pub keepers: Vec<(NodeId, String)>,
+    /// Whether more than one machine mounts it.
+    pub is_shared: bool,
+}
+
+impl Folder {
+    pub const CONTENTS: &str = "/contents";
+}
+
+/// Where a machine sees a [`Folder`], or something of its own within one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mounted {
+    pub place: String,
+    /// By its place in the description's list.
+    pub folder: Option<usize>,
+    pub is_read_only: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Code {
     pub name: String,
     pub blob: BlobId,
@@ -95,6 +134,8 @@ pub struct Trial {
     pub has_final_calls: bool,
     /// Each machine that went on reading to the end, with `false`, or writing, with `true`.
     pub regular_calls: BTreeSet<(u8, bool)>,
+    /// The nodes whose programs had done their work, and exited with success.
+    pub finished_nodes: BTreeSet<u8>,
     /// Each client that was still running at the end, and when that was.
     pub running_until: BTreeMap<u8, Span>,
     /// Whether some client still got input from another machine in the second half of the calm.
@@ -148,7 +189,7 @@ pub struct Trial {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Machine {
-    pub root: reprise_linux::EntryId,
+    pub root: EntryId,
     /// The IDs of its user and of that one's group.
     pub user: [u32; 2],
     pub hostname: String,
@@ -167,6 +208,22 @@ pub struct Machine {
     pub volumes: Vec<String>,
     /// Directories that lose theirs.
     pub tmpfs: Vec<String>,
+    /// Directories that lose theirs when the machine loses power.
+    pub scratch: Vec<String>,
+    pub mounts: Vec<Mounted>,
+    /// Whether it may come back from a power loss with another address.
+    pub changes_address: bool,
+    /// Whether it is a server that no fault strikes.
+    pub is_spared: bool,
+    /// Whether it is left down once it exits with success, if it did so in the trial run.
+    pub may_finish: bool,
+    /// Commands that must each succeed, in turn, before its program starts after a power loss.
+    pub before_start: Vec<Machine>,
+    /// Commands that run beside its program, in turn: at each start, and before a stop.
+    pub after_start: Vec<Machine>,
+    pub before_stop: Vec<Machine>,
+    /// Whether it is such a command that need succeed only once.
+    pub once: bool,
     /// The signal that asks its program to stop.
     pub stop_signal: i32,
     /// Whether an exit with an error, or an uncaught exception, is no finding by itself.

@@ -16,6 +16,8 @@ mod clients;
 mod composer;
 mod description;
 mod finally;
+mod folders;
+mod lifecycle;
 mod loaded;
 mod node;
 mod pack;

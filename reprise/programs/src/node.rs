@@ -7,13 +7,15 @@ use crate::checks::threads;
 use crate::composer::{self, Composer};
 use crate::description::Machine;
 use crate::finally::{self, FinalPhase};
+use crate::folders;
+use crate::lifecycle::{Lifecycles, NEW_ADDRESSES, Order};
 use crate::loaded::loaded;
 use crate::pack::fill_placeholders;
 use crate::roles::{self, Roles};
 use crate::runbook::{self, Guest};
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
-use reprise_linux::{Command, Process, Spawn, Stream, User};
+use reprise_linux::{Cluster, Command, Process, Spawn, Stream, User};
 use reprise_plan::Visit;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +31,14 @@ pub const VISIT: u32 = u32::MAX - 1;
 pub const READY_CHECK: u32 = u32::MAX - 2;
 /// The tag of a [`Guest`].
 pub const GUEST: u32 = u32::MAX - 3;
+/// The tags of the commands that run after its program has started, and before that is stopped.
+pub const AFTER_START: u32 = u32::MAX - 4;
+pub const BEFORE_STOP: u32 = u32::MAX - 5;
+const LIFECYCLE_TIMER: TimerId = TimerId(4);
+const LIFECYCLE_EVERY: Span = Span::millis(10);
+/// A machine behind a balancer runs its `ready_check` by this timer all along.
+const SERVICE_TIMER: TimerId = TimerId(5);
+const SERVICE_EVERY: Span = Span::secs(1);
 /// Checks cannot wake a machine, so one looks by this timer whether they have asked something of it.
 const REQUEST_TIMER: TimerId = TimerId(2);
 const STOP_TIMER: TimerId = TimerId(3);
@@ -66,6 +76,8 @@ pub struct Pending {
     /// Those whose `ready_check` is running, or has succeeded.
     pub checking: BTreeSet<NodeId>,
     pub requests: Requests,
+    pub cluster: Rc<Cluster>,
+    pub lifecycles: Lifecycles,
     pub roles: Roles,
     pub stops: Stops,
     pub composer: Composer,
@@ -128,12 +140,16 @@ impl ProgramNode {
             host.set_timer(TimerId(0), finally::POLL_EVERY);
             return ProgramNode { is_held_back: true, ..booted };
         }
-        let disk = host.machine().expect("the simulator offers machines").files();
-        if let Err(error) = crate::tmpfs::empty_all(machine, &*disk) {
+        if let Err(error) = booted.ready_machine(host) {
             host.exit(format_args!("its tmpfs could not be emptied: {error}"));
             return booted;
         }
-        let command = command(machine, node, host, settings);
+        let preparation = booted.pending.borrow().lifecycles.preparation(node);
+        let command = booted.command(preparation.unwrap_or(machine), node, host);
+        if preparation.is_some() {
+            booted.start(host, &command);
+            return booted;
+        }
         if machine.is_final {
             host.set_timer(TimerId(0), booted.pending.borrow().planned_length);
             booted.waiting = Some(command);
@@ -149,8 +165,66 @@ impl ProgramNode {
             booted.pending.borrow_mut().checking.remove(&node);
             host.set_timer(REQUEST_TIMER, REQUESTS_EVERY);
         }
+        if has_standing_check(node) {
+            host.set_timer(SERVICE_TIMER, SERVICE_EVERY);
+        } else {
+            booted.pending.borrow().cluster.set_in_service(node, true);
+        }
+        if !machine.after_start.is_empty() {
+            host.set_timer(LIFECYCLE_TIMER, Span::ZERO);
+        }
         booted.start(host, &command);
         booted
+    }
+
+    /// Does what comes before each process: a new address, and empty directories.
+    fn ready_machine(&mut self, host: &mut dyn Host) -> Result<(), reprise::PathError> {
+        let described = &loaded().description.machines[self.node.index()];
+        let machine = host.machine().expect("the simulator offers machines");
+        let Pending { cluster, lifecycles, .. } = &mut *self.pending.borrow_mut();
+        let is_new = machine.volatile_state().is_none();
+        let has_moved = is_new && lifecycles.power_on(self.node) && described.changes_address;
+        if has_moved && self.settings[NEW_ADDRESSES] > 0 {
+            cluster.give_new_address(self.node);
+        }
+        cluster.set_in_service(self.node, false);
+        lifecycles.start(self.node);
+        crate::tmpfs::empty_all(described, &*machine.files(), is_new)
+    }
+
+    fn follow_lifecycle(&mut self, host: &mut dyn Host) {
+        let order = self.pending.borrow_mut().lifecycles.next_order(self.node);
+        match order {
+            Order::Nothing => return,
+            Order::Wait => {}
+            Order::Run(step) => {
+                let is_stopping = self.pending.borrow().lifecycles.is_stopping(self.node);
+                let tag = if is_stopping { BEFORE_STOP } else { AFTER_START };
+                let (command, spawn) =
+                    (self.command(step, self.node, host), Spawn { tag, output: None });
+                self.with_process(host, |process, host| process.spawn(&command, spawn, host));
+            }
+            Order::Stop => return self.ask_to_stop(host),
+            Order::GiveUp => {
+                return host.exit(format_args!("a command that follows its start failed"));
+            }
+        }
+        host.set_timer(LIFECYCLE_TIMER, LIFECYCLE_EVERY);
+    }
+
+    fn ask_to_stop(&mut self, host: &mut dyn Host) {
+        let signal = loaded().description.machines[self.node.index()].stop_signal;
+        // A supervisor asks once, and then waits.
+        if self.process.as_ref().is_some_and(|process| !process.borrow().is_stopping()) {
+            self.with_process(host, |process, host| process.ask_to_stop(signal, host));
+            self.look_at_stop(host);
+        }
+    }
+
+    /// The operator's tools, and machines that a spare has replaced, go by a node's name too.
+    fn is_the_node(&self) -> bool {
+        let known = self.pending.borrow().processes.get(&self.node).map(Weak::as_ptr);
+        known.is_some() && known == self.process.as_ref().map(Rc::as_ptr)
     }
 
     pub fn start_tool(
@@ -168,17 +242,23 @@ impl ProgramNode {
         }
         pending.borrow_mut().tool_has_succeeded = false;
         pending.borrow_mut().is_tool_new = true;
-        let (node, on) = (errand.node, errand.machine);
-        let command = command(&loaded().commands[errand.name][node.index()], on, host, settings);
-        let process = Some(Rc::new(Process::boot(&loaded().image, on, &command, host).into()));
-        Box::new(ProgramNode {
-            node,
-            process,
+        let mut tool = ProgramNode {
+            node: errand.node,
+            process: None,
             waiting: None,
             is_held_back: false,
             settings: settings.clone(),
             pending,
-        })
+        };
+        let (described, on) =
+            (&loaded().commands[errand.name][errand.node.index()], errand.machine);
+        let mut command = tool.command(described, on, host);
+        // On a node, it finds the folders that the node's own program has.
+        if let Some(node) = loaded().description.machines.get(on.index()) {
+            command.mounts = folders::mounts(node, on, settings[folders::KEEPER]);
+        }
+        tool.process = Some(Rc::new(Process::boot(&loaded().image, on, &command, host).into()));
+        Box::new(tool)
     }
 
     pub fn describe(&self) -> String {
@@ -197,7 +277,9 @@ impl ProgramNode {
         let role = &loaded().description.roles[place];
         host.set_timer(timer, role.every);
         let status = role.status.as_ref().expect("only such a role has a timer");
-        let words = Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, &[])));
+        let address = Some(self.pending.borrow().cluster.address_of(node));
+        let words =
+            Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, address, &[])));
         let spawn = Spawn { tag: STATUS, output: Some(Stream::Captured) };
         self.run_beside(host, &words[0], &words[1..], spawn);
     }
@@ -209,12 +291,17 @@ impl ProgramNode {
             drop(pending);
             return host.exit(format_args!("started again, to show that the system serves"));
         }
-        let has_check = !loaded().description.machines[self.node.index()].ready_check.is_empty();
         let is_wanted =
             pending.unready.contains(&self.node) || pending.requests.to_check.contains(&self.node);
-        if has_check && is_wanted && pending.checking.insert(self.node) {
-            drop(pending);
-            let words = &loaded().description.machines[self.node.index()].ready_check;
+        drop(pending);
+        if is_wanted {
+            self.run_ready_check(host);
+        }
+    }
+
+    fn run_ready_check(&mut self, host: &mut dyn Host) {
+        let words = &loaded().description.machines[self.node.index()].ready_check;
+        if !words.is_empty() && self.pending.borrow_mut().checking.insert(self.node) {
             // Its errors are expected, so they stay out of the log that the checks read.
             let spawn = Spawn { tag: READY_CHECK, output: Some(Stream::Captured) };
             self.run_beside(host, &words[0], &words[1..], spawn);
@@ -238,10 +325,8 @@ impl ProgramNode {
     fn look_at_stop(&mut self, host: &mut dyn Host) {
         let Some(process) = &self.process else { return };
         host.set_timer(STOP_TIMER, stops::look_every());
+        let is_the_node = self.is_the_node();
         let mut pending = self.pending.borrow_mut();
-        // The operator's tools, and machines that a spare has replaced, go by a node's name too.
-        let is_the_node =
-            pending.processes.get(&self.node).map(Weak::as_ptr) == Some(Rc::as_ptr(process));
         let closes_clients = is_the_node
             && process.borrow().is_stopping()
             && pending.stops.look(self.node, || threads::describe(self.node, &process.borrow()));
@@ -268,7 +353,7 @@ impl ProgramNode {
         }
         let tool = &loaded().commands[guest.name][self.node.index()];
         drop(pending);
-        let command = command(tool, self.node, host, &self.settings);
+        let command = self.command(tool, self.node, host);
         let spawn = Spawn { tag: GUEST, output: None };
         self.with_process(host, |process, host| process.spawn(&command, spawn, host));
     }
@@ -276,8 +361,9 @@ impl ProgramNode {
     /// Runs a program with the user, directory and environment of the machine's own.
     fn run_beside(&mut self, host: &mut dyn Host, program: &str, words: &[String], spawn: Spawn) {
         let machine = &loaded().description.machines[self.node.index()];
-        let own = command(machine, self.node, host, &self.settings);
-        let command = Command { program: program.into(), arguments: words.into(), ..own };
+        let own = self.command(machine, self.node, host);
+        let arguments = words.iter().map(|word| self.with_address(word, machine)).collect();
+        let command = Command { program: program.into(), arguments, ..own };
         self.with_process(host, |process, host| process.spawn(&command, spawn, host));
     }
 
@@ -330,32 +416,45 @@ impl ProgramNode {
         let probes = self.pending.borrow_mut().probes.remove(&self.node);
         probes.into_iter().flatten().for_each(|site| host.probe(site));
     }
+
+    /// Fills in `{address}`, which a machine that changes its address leaves until it runs.
+    fn with_address(&self, text: &str, described: &Machine) -> String {
+        if !described.changes_address {
+            return text.into();
+        }
+        text.replace("{address}", &self.pending.borrow().cluster.address_of(self.node).to_string())
+    }
+
+    fn command(&self, described: &Machine, on: NodeId, host: &mut dyn Host) -> Command {
+        let installed = host.machine().expect("the simulator offers machines");
+        let (version, mut settings) = (installed.version(), self.settings.clone());
+        settings
+            .extend(loaded().node_settings.iter().map(|&it| (it.into(), installed.setting(it))));
+        let fill = |text: &String| {
+            self.with_address(&reprise::fill_in_settings(text, &settings), described)
+        };
+        let environment = described.environment.iter();
+        Command {
+            program: described.programs[usize::from(version)].clone(),
+            arguments: described.arguments.iter().map(fill).collect(),
+            environment: environment.map(|(name, it)| (name.clone(), fill(it))).collect(),
+            directory: described.directory.clone(),
+            hostname: (loaded().description.machines.get(on.index()))
+                .map_or(on.to_string(), |it| it.hostname.clone()),
+            root: described.root,
+            user: User { id: described.user[0], group: described.user[1] },
+            mounts: folders::mounts(described, on, settings[folders::KEEPER]),
+            cluster: self.pending.borrow().cluster.clone(),
+        }
+    }
 }
 
-fn command(
-    machine: &Machine,
-    node: NodeId,
-    host: &mut dyn Host,
-    settings: &BTreeMap<String, u64>,
-) -> Command {
-    let installed = host.machine().expect("the simulator offers machines");
-    let (version, mut settings) = (installed.version(), settings.clone());
-    settings.extend(loaded().node_settings.iter().map(|&it| (it.into(), installed.setting(it))));
-    let fill = |text: &String| reprise::fill_in_settings(text, &settings);
-    Command {
-        program: machine.programs[usize::from(version)].clone(),
-        arguments: machine.arguments.iter().map(fill).collect(),
-        environment: machine
-            .environment
-            .iter()
-            .map(|(name, it)| (name.clone(), fill(it)))
-            .collect(),
-        directory: machine.directory.clone(),
-        hostname: (loaded().description.machines.get(node.index()))
-            .map_or(node.to_string(), |it| it.hostname.clone()),
-        root: machine.root,
-        user: User { id: machine.user[0], group: machine.user[1] },
-    }
+/// Whether a machine's `ready_check` decides, all along, if a balancer leads to it.
+pub fn has_standing_check(machine: NodeId) -> bool {
+    let description = &loaded().description;
+    let ports = description.network.balancers.iter().flat_map(|balancer| balancer.ports.values());
+    ports.flatten().any(|&(behind, _)| behind == machine)
+        && !description.machines[machine.index()].ready_check.is_empty()
 }
 
 impl Tool for ProgramNode {
@@ -373,6 +472,11 @@ impl Node for ProgramNode {
             }
             None if matches!(event, Event::Timer(REQUEST_TIMER)) => self.follow_requests(host),
             None if matches!(event, Event::Timer(STOP_TIMER)) => self.look_at_stop(host),
+            None if matches!(event, Event::Timer(LIFECYCLE_TIMER)) => self.follow_lifecycle(host),
+            None if matches!(event, Event::Timer(SERVICE_TIMER)) => {
+                host.set_timer(SERVICE_TIMER, SERVICE_EVERY);
+                self.run_ready_check(host)
+            }
             None if matches!(event, Event::Timer(COMPOSER_TIMER)) => self.run_test_commands(host),
             None if matches!(event, Event::Timer(Errand::TIMER)) => self.run_guest(host),
             None if matches!(event, Event::Timer(Visit::TIMER)) => self.run_visit(host),
@@ -384,11 +488,17 @@ impl Node for ProgramNode {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
-        let signal = loaded().description.machines[self.node.index()].stop_signal;
-        // A supervisor asks once, and then waits.
-        if self.process.as_ref().is_some_and(|process| !process.borrow().is_stopping()) {
-            self.with_process(host, |process, host| process.ask_to_stop(signal, host));
-            self.look_at_stop(host);
+        let has_steps = !loaded().description.machines[self.node.index()].before_stop.is_empty();
+        let is_program =
+            self.is_the_node() && self.pending.borrow().lifecycles.preparation(self.node).is_none();
+        if is_program {
+            self.pending.borrow().cluster.set_in_service(self.node, false);
+        }
+        let is_new = is_program && self.pending.borrow_mut().lifecycles.stop(self.node);
+        if !(is_program && has_steps) {
+            self.ask_to_stop(host);
+        } else if is_new {
+            self.follow_lifecycle(host);
         }
     }
 

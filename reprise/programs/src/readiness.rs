@@ -22,6 +22,8 @@ pub enum Condition {
     Printed(NodeId),
     /// The machine's `ready_check` has succeeded.
     Checked(NodeId),
+    /// The commands that follow the machine's start have succeeded.
+    Started(NodeId),
     /// The client has exited with success.
     Finished(NodeId),
     /// Some process has called an SDK's `setup_complete`.
@@ -36,7 +38,10 @@ pub enum Condition {
 impl Condition {
     fn machine(self) -> Option<NodeId> {
         match self {
-            Condition::Printed(it) | Condition::Checked(it) | Condition::Finished(it) => Some(it),
+            Condition::Printed(it)
+            | Condition::Checked(it)
+            | Condition::Started(it)
+            | Condition::Finished(it) => Some(it),
             _ => None,
         }
     }
@@ -65,6 +70,9 @@ pub struct Readiness {
 impl Readiness {
     pub fn new(setup: &Setup<'_>, has_first_command: bool) -> Readiness {
         let mut awaited = stated_conditions(&loaded().description);
+        for (machine, id) in loaded().description.machines.iter().zip((0..).map(NodeId)) {
+            awaited.extend((!machine.after_start.is_empty()).then_some(Condition::Started(id)));
+        }
         awaited.extend((setup.settings[WAIT_FOR_SERVICE] > 0).then_some(Condition::Served));
         let is_watching = setup.settings[Departure::WATCH_FOR_SET_UP] > 0;
         awaited.extend(is_watching.then_some(Condition::SetupComplete));
@@ -161,6 +169,9 @@ fn never_ready(condition: Condition, world: &dyn Inspector) -> Violation {
             (Some(node), format!("{node} has not printed `{}`", ready_text(node).unwrap_or("")))
         }
         Condition::Checked(node) => (Some(node), format!("the check of {node} has not succeeded")),
+        Condition::Started(node) => {
+            (Some(node), format!("a command that follows the start of {node} has not succeeded"))
+        }
         Condition::Finished(node) => (Some(node), format!("{node} has not exited with status 0")),
         Condition::SetupComplete => (None, "no program has called `setup_complete`".into()),
         Condition::Served => (None, "no call has succeeded".into()),

@@ -23,13 +23,19 @@ pub fn all() -> impl Iterator<Item = (usize, &'static Role)> {
     loaded().description.roles.iter().enumerate()
 }
 
+fn first_address(node: NodeId) -> std::net::Ipv4Addr {
+    loaded().description.network.addresses[node.index()]
+}
+
 /// Whether a line contains a pattern, in which `*` stands for any text and `|` parts alternatives.
 fn matches(pattern: &Option<String>, line: &str, node: NodeId) -> bool {
     let is_in_line = |alternative: &str| {
         alternative.split('*').try_fold(line, |rest, part| Some(rest.split_once(part)?.1)).is_some()
     };
     pattern.as_ref().is_some_and(|pattern| match pattern.contains('{') {
-        true => crate::pack::fill_placeholders(pattern, node, &[]).split('|').any(is_in_line),
+        true => crate::pack::fill_placeholders(pattern, node, Some(first_address(node)), &[])
+            .split('|')
+            .any(is_in_line),
         false => pattern.split('|').any(is_in_line),
     })
 }

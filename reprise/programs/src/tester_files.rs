@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 const STOP_FAULTS: &str = "/usr/lib/reprise/stop-faults";
+pub const PROBE: &str = "/usr/lib/reprise/probe";
 
-pub const FILES: [(&str, &[u8]); 2] = [
+pub const FILES: [(&str, &[u8]); 3] = [
+    (PROBE, reprise_linux::PROBE_COMMAND),
     (STOP_FAULTS, reprise_linux::STOP_FAULTS_COMMAND),
     ("/usr/lib/libvoidstar.so", reprise_linux::SDK_LIBRARY),
 ];
 
-const VARIABLES: [(&str, &str); 4] = [
+const VARIABLES: [(&str, &str); 5] = [
     ("REPRISE_STOP_FAULTS", STOP_FAULTS),
     ("ANTITHESIS_STOP_FAULTS", STOP_FAULTS),
+    ("ANTITHESIS_FAULT_CONTROL", STOP_FAULTS),
     // An SDK that cannot load the library writes to this device, and a program with no SDK to
     // `sdk.jsonl` in this directory, which is the same device.
     ("ANTITHESIS_SDK_LOCAL_OUTPUT", "/dev/antithesis"),

@@ -4,9 +4,11 @@ use crate::description::Machine;
 use reprise::{FileTree, PathError};
 use std::path::Path;
 
-pub fn empty_all(machine: &Machine, disk: &dyn FileTree) -> Result<(), PathError> {
-    let mut used = machine.tmpfs.iter().filter(|it| disk.peek(it).is_some());
-    used.try_for_each(|directory| empty(machine, disk, directory))
+/// After a power loss, its `scratch` directories are emptied too.
+pub fn empty_all(machine: &Machine, disk: &dyn FileTree, is_new: bool) -> Result<(), PathError> {
+    let all = machine.tmpfs.iter().chain(machine.scratch.iter().filter(|_| is_new));
+    let mut used = all.filter(|it| disk.peek(it).is_some());
+    used.try_for_each(|directory| empty(machine, disk, directory.trim_end_matches('/')))
 }
 
 /// Leaves what the description itself has put or mounted there.

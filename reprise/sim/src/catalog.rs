@@ -3,18 +3,22 @@
 use crate::System;
 use crate::settings::all_settings;
 use reprise_host::private::ASSERTIONS;
-use reprise_host::{SiteKind, sites};
+use reprise_host::{MACHINES_MAX, SiteKind, sites};
 use reprise_plan::{Catalog, SiteInfo};
 use std::collections::BTreeSet;
 
 /// Describes a system: everything that its plans and profiles may name.
 pub fn catalog<S: System>() -> Catalog {
     let spec = S::spec();
-    assert!((1..=16).contains(&spec.nodes), "a system has 1 to 16 nodes, not {}", spec.nodes);
+    assert!(
+        (1..=MACHINES_MAX).contains(&spec.nodes),
+        "a system has 1 to {MACHINES_MAX} nodes, not {}",
+        spec.nodes
+    );
     let machines = S::machines();
     assert!(
-        spec.nodes + machines.client_machines + u8::from(!S::runbook().is_empty()) <= 16,
-        "a system has at most 16 machines"
+        spec.nodes + machines.client_machines + u8::from(!S::runbook().is_empty()) <= MACHINES_MAX,
+        "a system has at most {MACHINES_MAX} machines"
     );
     let owned = |names: &[&str]| Vec::from_iter(names.iter().map(|&name| String::from(name)));
     let with_terms =

@@ -162,7 +162,7 @@ fn workload(load: &Workload, duration: Span, catalog: &Catalog) -> Checked {
     for (index, turn) in load.choices.only.iter().flatten().enumerate() {
         span(format_args!("workload.choices.only[{index}].at"), turn.at)?;
         let field = format_args!("workload.choices.only[{index}].machine");
-        within(field, turn.machine.0, catalog.nodes, 15)?;
+        within(field, turn.machine.0, catalog.nodes, reprise_host::MACHINES_MAX - 1)?;
     }
 
     if let Some(load) = &load.read_after_write {

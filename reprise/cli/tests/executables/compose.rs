@@ -49,7 +49,7 @@ fn command(workdir: &Workdir, compose: &str, words: &str) -> std::process::Comma
 }
 
 #[track_caller]
-fn run(workdir: &Workdir, compose: &str, status: i32, words: &str) -> Value {
+pub fn run(workdir: &Workdir, compose: &str, status: i32, words: &str) -> Value {
     Running::start(&mut command(workdir, compose, words)).finish().json(status)
 }
 
@@ -82,7 +82,12 @@ fn a_compose_file_that_cannot_be_honoured_is_refused_with_the_place_and_the_reme
         ("${COLOUR:-red}", "${COLOUR}", "services.store.environment: COLOUR is not set"),
         ("\"{name}\"", "\"{name}", "services.store.command: a quote is never closed"),
         ("store.env", "gone.env", "services.store.env_file: cannot read"),
-        ("    entrypoint", "    volumes: [data:/d]\n    entrypoint", "first has data too"),
+        (
+            "ports: [\"80:80\"]",
+            "network_mode: host",
+            "services.store.network_mode cannot be honoured",
+        ),
+        ("ports: [\"80:80\"]", "extends: store", "services.store.extends: it leads in a circle"),
         ("  profile:", "  profil:", "x-reprise: unknown field `profil`"),
         (
             "ports: [\"80:80\"]",
@@ -230,19 +235,22 @@ fn a_hunt_without_some_key_finds_bugs_but_passes_only_once_that_is_accepted() {
 }
 
 #[test]
-fn services_cannot_share_a_folder_that_one_may_write_however_it_is_spelt() {
+fn services_share_a_folder_that_one_may_write_however_it_is_spelt() {
     let workdir = project();
     shell(&workdir, "mkdir -p shared/inner; ln -s shared link");
-    let sharing = |own: &str, others: &str| {
-        COMPOSE
+    workdir.write("start", "test -e /v/inner/made && exec store .");
+    for (own, others, made) in [
+        ("./shared:/v", "./shared:/seen", "/seen/inner/made"),
+        ("./link/:/v:ro", "./shared:/seen", "/seen/inner/made"),
+        ("./shared:/v", "./shared/inner:/seen", "/seen/made"),
+        ("data:/v/inner", "data:/seen", "/seen/made"),
+    ] {
+        let compose = COMPOSE
             .replace("- data:/data", &format!("- {own}"))
             .replace("    entrypoint", &format!("    volumes: ['{others}']\n    entrypoint"))
-    };
-    for others in ["./shared:/seen", "./link/:/seen:ro", "./shared/inner:/seen"] {
-        let error = run(&workdir, &sharing("./shared:/v", others), 2, "build")["error"].take();
-        assert!(text(&error).contains("each gets a copy of its own"), "{error}");
+            .replace("'while read", &format!("'echo >{made}; while read"));
+        run(&workdir, &compose, 0, "replay 1");
     }
-    run(&workdir, &sharing("./shared:/v:ro", "./shared:/seen:ro"), 0, "build");
 }
 
 #[test]
@@ -256,9 +264,13 @@ fn a_healthcheck_counts_though_no_service_waits_for_it() {
 }
 
 #[test]
-fn replicas_cannot_share_a_volume() {
+fn replicas_share_a_volume_which_starts_with_what_the_image_has() {
     let workdir = project();
-    let compose = checking(&workdir, "crash", "volumes: ['data:/v'], scale: 2", ":");
-    let error = run(&workdir, &compose, 2, "build")["error"].clone();
-    assert!(text(&error).contains("another replica of app has data too"), "{error}");
+    shell(&workdir, "cp /bin/sleep base/bin; tar -cf base.tar -C base .");
+    make_images(&workdir, &["base.tar"], json!({}));
+    let check =
+        "cd /opt/store; test -e store-1 && echo >$HOSTNAME && sleep 1 && test -e n0 -a -e n1";
+    let compose = checking(&workdir, "partition", "volumes: ['data:/opt/store'], scale: 2", check);
+    workdir.write("check", &workdir.read("check").replace("store .", "sleep 999"));
+    run(&workdir, &compose, 0, "replay 1");
 }

@@ -93,7 +93,6 @@ fn an_sdk_that_is_never_called_needs_a_list_too() {
 
 #[test]
 fn hooks_and_records_that_nothing_reads_are_no_pass() {
-    does_without(&scripted(": $ANTITHESIS_FAULT_CONTROL", ""), "ANTITHESIS_FAULT_CONTROL");
     let record = writes(json!({ "antithesis_verdict": false }));
     does_without(&scripted(&format!("test -e once && {record}; :>once"), ""), "antithesis_verdict");
     does_without(&scripted("echo history: 1 read k >client.log", ""), "history of n0");

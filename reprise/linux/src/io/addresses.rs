@@ -5,7 +5,7 @@ use super::ObjectId;
 use crate::errno::{EAFNOSUPPORT, EINVAL, ENETUNREACH, Result};
 use crate::kernel::Kernel;
 use libc::{AF_INET, AF_INET6, AF_NETLINK, AF_UNIX};
-use reprise_host::{NodeId, address_of, node_at};
+use reprise_host::{MACHINES_MAX, NodeId, Party};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 const BYTES_MAX: usize = 128;
@@ -71,16 +71,20 @@ pub(super) struct Route {
     pub node: NodeId,
 }
 
-/// A machine has an address in 10.0.0.0/24, and one in 127.0.10.0/24 for programs that trust only
-/// loopback. This is its address in the same network as `other`.
-pub(super) fn on_network_of(other: Ipv4Addr, node: NodeId) -> Ipv4Addr {
-    let [a, b, c, _] = other.octets();
-    Ipv4Addr::new(a, b, c, address_of(node).octets()[3])
+/// Each machine also has an address in 127.0.10.0/24, for programs that trust only loopback.
+pub(super) fn loopback_address(node: NodeId) -> Ipv4Addr {
+    Ipv4Addr::new(127, 0, 10, node.0 + 1)
+}
+
+/// The machine that would have such an address.
+fn machine_on_loopback(address: Ipv4Addr) -> Option<NodeId> {
+    let [127, 0, 10, number @ 1..=MACHINES_MAX] = address.octets() else { return None };
+    Some(NodeId(number - 1))
 }
 
 /// Whether a socket with this address can be reached only from its own machine.
 pub(super) fn is_private(ip: IpAddr) -> bool {
-    ip.is_loopback() && !matches!(ip, IpAddr::V4(ip) if node_at(ip).is_some())
+    ip.is_loopback() && !matches!(ip, IpAddr::V4(ip) if machine_on_loopback(ip).is_some())
 }
 
 impl Kernel {
@@ -136,21 +140,40 @@ impl Kernel {
     /// The machine that would have an address.
     pub(super) fn machine_at(&self, ip: IpAddr) -> Option<NodeId> {
         match ip {
-            IpAddr::V4(ip) if node_at(ip).is_some() => node_at(ip),
-            _ => (ip.is_loopback() || ip.is_unspecified()).then_some(self.node),
+            IpAddr::V4(ip) if let Some(node) = machine_on_loopback(ip) => Some(node),
+            _ if ip.is_loopback() || ip.is_unspecified() => Some(self.node),
+            IpAddr::V4(ip) => self.cluster.machine_at(ip),
+            IpAddr::V6(_) => None,
+        }
+    }
+
+    pub(super) fn own_address(&self) -> Ipv4Addr {
+        self.cluster.address_of(self.node)
+    }
+
+    pub(super) fn address_of(&self, party: Party) -> Ipv4Addr {
+        if let Party::Node(node) = party { self.cluster.address_of(node) } else { party.address() }
+    }
+
+    /// The network does not tell a machine's two addresses apart, so this gives the first for both.
+    pub(super) fn canonical(&self, address: SocketAddr) -> SocketAddr {
+        match address.ip() {
+            IpAddr::V4(ip) if let Some(node) = machine_on_loopback(ip) => {
+                (self.cluster.address_of(node), address.port()).into()
+            }
+            _ => address,
         }
     }
 
     /// The addresses at which other machines reach this one. The network does not tell them apart.
     pub(super) fn public_addresses(&self, port: u16) -> [SocketAddr; 2] {
-        [address_of(self.node), on_network_of(Ipv4Addr::new(127, 0, 10, 0), self.node)]
-            .map(|ip| (ip, port).into())
+        [self.own_address(), loopback_address(self.node)].map(|ip| (ip, port).into())
     }
 
     pub(super) fn route(&mut self, id: ObjectId, mut to: SocketAddr) -> Result<Route> {
+        let own = self.socket_at(id).local_ip().map(|it| it.ip());
+        let own = own.filter(|&it| !it.is_unspecified() && !self.is_group(it));
         let socket = self.socket_at(id);
-        let own = socket.local_ip().map(|it| it.ip());
-        let own = own.filter(|&it| !it.is_unspecified() && !super::multicast::is_group(it));
         if to.is_ipv4() && (socket.is_ipv6_only() || own.is_some_and(|it| it.is_ipv6())) {
             return Err(ENETUNREACH);
         } else if to.is_ipv6() && (socket.family == AF_INET || own.is_some_and(|it| it.is_ipv4())) {
@@ -172,11 +195,11 @@ impl Kernel {
     pub(super) fn source_for(&self, destination: IpAddr) -> IpAddr {
         match destination {
             IpAddr::V6(_) => Ipv6Addr::LOCALHOST.into(),
-            IpAddr::V4(ip) if ip.is_loopback() && node_at(ip).is_some() => {
-                on_network_of(ip, self.node).into()
+            IpAddr::V4(ip) if machine_on_loopback(ip).is_some() => {
+                loopback_address(self.node).into()
             }
             ip if ip.is_loopback() || ip.is_unspecified() => Ipv4Addr::LOCALHOST.into(),
-            _ => address_of(self.node).into(),
+            _ => self.own_address().into(),
         }
     }
 }

@@ -99,6 +99,9 @@ impl Running<'_> {
                 _ if length < HEADER_BYTES as u64 || length > (bytes - offset).min(1 << 20) => {
                     return fail(EINVAL);
                 }
+                (SOL_SOCKET, SCM_RIGHTS) if passes && matches!(self.io.kind(id), Kind::Tcp(_)) => {
+                    return unsupported("descriptors for another machine");
+                }
                 (SOL_SOCKET, SCM_RIGHTS) => {
                     let count = if passes { (length - HEADER_BYTES as u64) / 4 } else { 0 };
                     if ancillary.passed.len() + count as usize > PASSED_MAX {

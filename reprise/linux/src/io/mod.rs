@@ -12,7 +12,10 @@ mod descriptors;
 mod files;
 mod locks;
 mod lookup;
+mod messages;
+pub(crate) mod mounts;
 mod multicast;
+mod neighbours;
 mod netlink;
 mod output;
 mod overlay;
@@ -35,20 +38,22 @@ mod tcp;
 mod tmpfs;
 mod transfer;
 mod udp;
+mod unix_sockets;
 mod uring;
 
 pub(crate) use files::FILE_BYTES_MAX;
 pub(crate) use locks::Lock;
 pub(crate) use lookup::Last;
+pub(crate) use neighbours::Neighbour;
 pub use sdk::SDK_OUTPUTS;
 pub(crate) use shared_mappings::{MappingFault, SharedMapping};
 pub(crate) use tmpfs::MOUNT_POINT;
 pub(crate) use transfer::{Buffers, Transfer};
 pub(crate) use uring::Work;
 
-use crate::Stream;
 use crate::slab::Slab;
-use reprise_host::{FileTree, Machine, SocketId};
+use crate::{Command, Image, Stream};
+use reprise_host::{FileTree, Machine, NodeId, SocketId};
 use std::collections::{BTreeMap, VecDeque};
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -116,6 +121,9 @@ struct Volatile {
 /// One node's objects.
 pub(crate) struct Io {
     pub tree: Arc<dyn FileTree>,
+    /// The same tree, for what depends on where a path is mounted.
+    mounts: Arc<mounts::Mounts>,
+    public: Rc<Neighbour>,
     volatile: Arc<Volatile>,
     pub objects: Slab<Object>,
     /// The objects that were passed with what the present call has read.
@@ -135,7 +143,6 @@ pub(crate) struct Io {
     /// By port, the latest connection to enter TIME_WAIT.
     time_waits: BTreeMap<u16, tcp::TimeWait>,
     timers: Vec<ObjectId>,
-    locks: Vec<locks::Lock>,
 
     /// The unfinished line of each stream of output.
     lines: [Vec<u8>; 6],
@@ -163,12 +170,22 @@ impl Io {
         self.objects.get(id).is_some_and(|it| matches!(it.kind, Kind::Channel(_)))
     }
 
-    pub fn new(machine: &mut dyn Machine, luck: u64) -> Io {
+    pub fn new(
+        machine: &mut dyn Machine,
+        node: NodeId,
+        command: &Command,
+        image: &Image,
+        luck: u64,
+    ) -> Io {
         let new = || Arc::new(Volatile { boot_id: luck, ..Volatile::default() }) as _;
         let kept = machine.volatile_state().get_or_insert_with(new);
         let volatile: Arc<Volatile> = kept.clone().downcast().expect("only this crate sets it");
+        let memory = volatile.files.clone();
+        let mounts = Arc::new(mounts::Mounts::new(machine, node, memory, &command.mounts, image));
         Io {
-            tree: Arc::new(tmpfs::Mounts::new(machine.files(), volatile.files.clone())),
+            tree: mounts.clone(),
+            mounts,
+            public: command.cluster.join(node),
             volatile,
             arrivals: Vec::new(),
             left_out: None.into(),
@@ -183,7 +200,6 @@ impl Io {
             latest_replies: BTreeMap::new(),
             time_waits: BTreeMap::new(),
             timers: Vec::new(),
-            locks: Vec::new(),
 
             lines: Default::default(),
             lines_begun_by: Default::default(),

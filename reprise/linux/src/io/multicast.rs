@@ -9,7 +9,7 @@ use super::udp::Envelope;
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, unsupported};
 use libc::{IP_MULTICAST_ALL, IP_MULTICAST_LOOP, IP_MULTICAST_TTL, IPPROTO_IP, SOCK_DGRAM};
-use reprise_host::{NodeId, address_of};
+use reprise_host::NodeId;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 /// Linux's default for `igmp_max_memberships`.
@@ -35,15 +35,6 @@ pub(super) struct Multicast {
     interface: Option<Interface>,
 }
 
-fn is_broadcast(ip: IpAddr) -> bool {
-    matches!(ip, IpAddr::V4(ip) if matches!(ip.octets(), [255 | 127, 255, 255, 255] | [10, 0, 0, 255]))
-}
-
-/// Whether an address stands for many machines.
-pub(super) fn is_group(ip: IpAddr) -> bool {
-    ip.is_multicast() || is_broadcast(ip)
-}
-
 /// The network carries no IPv6.
 pub(super) fn refuse_ipv6_group(ip: IpAddr) -> Answer {
     if ip.is_ipv6() && ip.is_multicast() { unsupported("an IPv6 multicast address") } else { Ok(0) }
@@ -57,6 +48,16 @@ impl Socket {
 }
 
 impl Kernel {
+    fn is_broadcast(&self, ip: IpAddr) -> bool {
+        ip == self.cluster.subnet().broadcast()
+            || matches!(ip, IpAddr::V4(ip) if matches!(ip.octets(), [255 | 127, 255, 255, 255]))
+    }
+
+    /// Whether an address stands for many machines.
+    pub(super) fn is_group(&self, ip: IpAddr) -> bool {
+        ip.is_multicast() || self.is_broadcast(ip)
+    }
+
     /// The interface that a program names by its index, or else by its address, if it names one.
     pub(super) fn interface_named(
         &self,
@@ -75,7 +76,7 @@ impl Kernel {
     }
 
     pub(super) fn address_on(&self, interface: Interface) -> Ipv4Addr {
-        if interface == Interface::Loopback { Ipv4Addr::LOCALHOST } else { address_of(self.node) }
+        if interface == Interface::Loopback { Ipv4Addr::LOCALHOST } else { self.own_address() }
     }
 
     /// Reads an `ip_mreq` or an `ip_mreqn`: a group, and an interface's address and index.
@@ -141,8 +142,9 @@ impl Kernel {
 
     /// The interface by which a socket reaches a group, if it may.
     pub(super) fn route_to_group(&mut self, id: ObjectId, group: IpAddr) -> Result<Interface> {
+        let is_broadcast = self.is_broadcast(group);
         let socket = self.socket_at(id);
-        if is_broadcast(group) && socket.option(libc::SOL_SOCKET, libc::SO_BROADCAST) == 0 {
+        if is_broadcast && socket.option(libc::SOL_SOCKET, libc::SO_BROADCAST) == 0 {
             return Err(EACCES);
         }
         let chosen = socket.multicast.interface.filter(|_| group.is_multicast());
@@ -160,10 +162,10 @@ impl Kernel {
             |it: SocketAddr| it.port() == port && (it.ip() == group || it.ip().is_unspecified());
         let receivers = self.bound_sockets().filter(|(_, socket)| {
             let hears_all = is_member && socket.multicast_option(IP_MULTICAST_ALL) != 0;
-            socket.takes_datagrams_from(envelope.from)
+            self.takes_datagrams_from(socket, envelope.from)
                 && socket.local_ip().is_some_and(is_for)
                 && !socket.is_ipv6_only()
-                && (is_broadcast(group) || has_joined(socket) || hears_all)
+                && (self.is_broadcast(group) || has_joined(socket) || hears_all)
         });
         for id in Vec::from_iter(receivers.map(|(id, _)| id)) {
             self.queue_datagram(id, envelope, payload);
@@ -181,7 +183,7 @@ impl Running<'_> {
     ) -> Result<()> {
         let interface = ancillary.interface.unwrap_or(self.route_to_group(id, to.ip())?);
         let mut from = self.bind_anywhere(id)?;
-        if from.ip().is_unspecified() || is_group(from.ip()) {
+        if from.ip().is_unspecified() || self.is_group(from.ip()) {
             from.set_ip(self.address_on(interface).into());
         }
         let socket = self.socket_at(id);

@@ -6,7 +6,6 @@ use super::udp::Envelope;
 use crate::errno::{EINVAL, Result};
 use crate::kernel::Kernel;
 use libc::{IFF_BROADCAST, IFF_LOOPBACK, IFF_MULTICAST, IFF_RUNNING, IFF_UP};
-use reprise_host::address_of;
 use std::net::Ipv4Addr;
 
 /// A length, two more bytes, and a body that is padded to a multiple of four.
@@ -33,9 +32,10 @@ impl Kernel {
             ]
             .concat()
         };
+        let prefix = self.cluster.subnet().prefix();
         let interfaces = [
             (1u32, "lo\0", IFF_LOOPBACK, Ipv4Addr::LOCALHOST, 8),
-            (2, "eth0\0", IFF_BROADCAST | IFF_MULTICAST, address_of(self.node), 24),
+            (2, "eth0\0", IFF_BROADCAST | IFF_MULTICAST, self.own_address(), prefix),
         ];
         let mut answer = Vec::new();
         for (index, name, flags, address, prefix) in interfaces {

@@ -56,8 +56,11 @@ impl Kernel {
     }
 
     pub(super) fn place_in(&self, directory: &Place, name: &str) -> Place {
-        let inherited = directory.beneath.and_then(|(id, _)| self.image.roots.child(id, name));
-        self.place_over([&directory.path, "/", name].concat(), inherited)
+        let path = [&directory.path, "/", name].concat();
+        let of_directory =
+            || directory.beneath.and_then(|(id, _)| self.image.roots.child(id, name));
+        let inherited = self.io.mounts.contents_at(&path).unwrap_or_else(of_directory);
+        self.place_over(path, inherited)
     }
 
     /// `path` has been resolved, as every path in this module has.
@@ -98,6 +101,7 @@ impl Kernel {
         let roots = &self.image.roots;
         let directory =
             path.split('/').skip(1).try_fold(self.root, |at, name| roots.child(at, name));
+        let directory = directory.filter(|_| !self.io.mounts.is_shared(path));
         for (rest, _) in directory.map(|it| roots.linked_files(it)).unwrap_or_default() {
             self.adopt(&format!("{path}{rest}"));
         }
@@ -173,6 +177,9 @@ impl Kernel {
         {
             return Err(EROFS);
         }
+        if self.io.tree.peek(path).is_none() {
+            self.io.mounts.require_writable(path)?;
+        }
         self.adopt(split(path).0);
         self.check_naming_if(path, false)
     }
@@ -180,6 +187,7 @@ impl Kernel {
     /// Readies the disk for a call that takes a name from whatever has it.
     pub(super) fn prepare_to_move(&mut self, path: &str) -> Result<()> {
         let (directory, name) = split(path);
+        self.io.mounts.require_movable(path)?;
         if self.place(path).beneath.is_some_and(|(_, it)| it.is_read_only) {
             return Err(EROFS);
         }

@@ -4,7 +4,6 @@ use super::files::OpenFile;
 use super::overlay::split;
 use super::stat::{inode_number, number_in_root};
 use super::synthetic::{ReadOnlyFile, Synthetic};
-use super::tmpfs::require_one_file_system;
 use super::{Kind, Last};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Stop, fail, is_missing_from_proc};
@@ -107,7 +106,12 @@ impl Kernel {
                 _ => self.add_descriptor(id, 0, flags & O_CLOEXEC != 0),
             };
         }
-        let synthetic = match self.synthetic(&path) {
+        let found = self.synthetic(&path);
+        let changes = writes || flags & O_TRUNC != 0;
+        if changes && !matches!(found, Some(Synthetic::Device(_))) {
+            self.io.mounts.require_writable(&path)?;
+        }
+        let synthetic = match found {
             Some(Synthetic::Directory) => {
                 // One that may yet get new names needs a handle through which to sync them.
                 let beneath = self.place(&path).beneath;
@@ -119,7 +123,8 @@ impl Kernel {
             Some(_) if is_exclusive => return fail(EEXIST),
             Some(_) if flags & O_DIRECTORY != 0 => return fail(ENOTDIR),
             Some(Synthetic::Device(kind)) => return self.open_object(kind, flags),
-            Some(Synthetic::File(file)) if writes || flags & O_TRUNC != 0 => {
+            // Another machine may write to a shared file while this one has it open.
+            Some(Synthetic::File(file)) if changes || self.is_shared_data(&file) => {
                 file.entry.ok_or(EROFS)?;
                 self.take_contents(&path)?;
                 None
@@ -169,6 +174,11 @@ impl Kernel {
         self.open_object(kind, flags)
     }
 
+    /// Programs and libraries are left in their root, since only there can they be run.
+    fn is_shared_data(&self, file: &ReadOnlyFile) -> bool {
+        self.io.mounts.is_shared(&file.path) && *file.part(0, 4) != object::elf::ELFMAG
+    }
+
     fn check_opening(&self, mode: u32, flags: i32) -> Result<()> {
         let reads = if flags & O_ACCMODE == libc::O_WRONLY { 0 } else { libc::R_OK };
         let writes = if flags & (O_ACCMODE | O_TRUNC) == O_RDONLY { 0 } else { libc::W_OK };
@@ -195,6 +205,7 @@ impl Kernel {
 
     pub fn truncate(&mut self, pointer: u64, size: u64) -> Answer {
         let path = self.path_at(AT_FDCWD, pointer, Last::Follow)?;
+        self.io.mounts.require_writable(&path)?;
         self.take_contents(&path)?;
         let file = self.io.tree.open(&path).map_err(errno)?;
         self.check_permission(file.metadata().filter(|it| !it.is_directory), libc::W_OK)?;
@@ -233,7 +244,7 @@ impl Kernel {
         let from = self.name_at(from)?;
         self.require(split(&from).0)?;
         let to = self.name_at(to)?;
-        require_one_file_system(&from, &to)?;
+        self.io.mounts.require_one_file_system(&from, &to)?;
         self.prepare_to_move(&from)?;
         self.prepare_to_remove(&to)?;
         if let Some(moved) = self.io.tree.peek(&from) {
@@ -294,7 +305,7 @@ impl Kernel {
         }
         self.require(split(&to).0)?;
         self.prepare_to_add(&to)?;
-        require_one_file_system(&from, &to)?;
+        self.io.mounts.require_one_file_system(&from, &to)?;
         self.take_contents(&from)?;
         match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),

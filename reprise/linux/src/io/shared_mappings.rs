@@ -287,6 +287,9 @@ impl Kernel {
     }
 
     pub fn share(&mut self, mut mapping: SharedMapping) -> Result<()> {
+        if let Some(common) = self.common_number(&mapping.file.path, mapping.file.inode) {
+            self.io.public.mapped.borrow_mut().entry(common).or_default();
+        }
         let filled = mapping.addresses_of(0..mapping.size);
         let memory = &mut self.process_mut().memory;
         memory.unprotect(mapping.range.clone());
@@ -390,6 +393,14 @@ impl Kernel {
 
     /// Brings a file's mappings up to date after a change of its size, or a write of these bytes.
     pub(super) fn update_mappings(&mut self, inode: u64, size: u64, start: u64, bytes: &[u8]) {
+        let has_only_resized = bytes.is_empty();
+        let changed =
+            if has_only_resized { size..u64::MAX } else { start..start + bytes.len() as u64 };
+        self.announce_change(inode, changed);
+        self.update_own_mappings(inode, size, start, bytes);
+    }
+
+    pub(super) fn update_own_mappings(&mut self, inode: u64, size: u64, start: u64, bytes: &[u8]) {
         for (_, process) in self.processes.iter_mut() {
             let GuestProcess { shared_mappings, memory, .. } = process;
             for mapping in shared_mappings.iter_mut().filter(|it| it.file.inode == inode) {

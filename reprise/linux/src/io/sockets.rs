@@ -1,10 +1,10 @@
-//! The calls that all kinds of socket share, and Unix sockets' names.
+//! The calls that make, name, connect and shut down a socket of any kind.
 
 use super::addresses::Address;
-use super::multicast::{Multicast, is_group, refuse_ipv6_group};
+use super::multicast::{Multicast, refuse_ipv6_group};
 use super::tcp::Connection;
 use super::udp::Inbox;
-use super::{Buffers, Kind, Last, ObjectId, Transfer};
+use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, Wait, fail, unsupported};
 use libc::{
@@ -37,6 +37,8 @@ pub(super) struct Socket {
     pub shut_early: [bool; 2],
     /// The inode that stands for a Unix socket's name.
     pub file: Option<u64>,
+    /// That inode's common number, if it is in a shared folder.
+    pub shared_as: Option<u64>,
     /// Whether it is a Unix socket that a listener made.
     pub is_accepted: bool,
     /// The process, user and group of a Unix socket's peer, or of a listener itself.
@@ -63,6 +65,7 @@ impl Socket {
             former_use: None,
             shut_early: [false; 2],
             file: None,
+            shared_as: None,
             is_accepted: false,
             credentials: [0, u32::MAX, u32::MAX],
             timeouts: [0; 2],
@@ -164,11 +167,7 @@ impl Kernel {
         id
     }
 
-    fn own_credentials(&self) -> [u32; 3] {
-        [self.process().pid, self.user().id, self.user().group]
-    }
-
-    fn new_socket(&mut self, family: i32, style_and_flags: i32) -> ObjectId {
+    pub(super) fn new_socket(&mut self, family: i32, style_and_flags: i32) -> ObjectId {
         let style = style_and_flags & 0xf;
         let socket = Socket::new(family, style);
         let is_udp = style == SOCK_DGRAM && family != AF_UNIX || family == AF_NETLINK;
@@ -188,19 +187,6 @@ impl Kernel {
             (AF_INET | AF_INET6 | AF_UNIX | AF_NETLINK, ..) => Err(Stop::Refused(EPROTONOSUPPORT)),
             _ => Err(Stop::Refused(EAFNOSUPPORT)),
         }
-    }
-
-    pub fn socketpair(&mut self, family: i32, flags: i32, out: u64) -> Answer {
-        if family != AF_UNIX {
-            return fail(EOPNOTSUPP);
-        }
-        let ends = [(); 2].map(|()| self.new_socket(family, flags));
-        for end in ends {
-            self.socket_at(end).peer = Some(Address::unspecified(AF_UNIX));
-            self.socket_at(end).credentials = self.own_credentials();
-        }
-        self.join(ends);
-        self.open_pair(ends, flags, out)
     }
 
     /// The sockets that have a name of their own: all but accepted and connected streams.
@@ -266,7 +252,7 @@ impl Kernel {
                 return fail(EINVAL);
             }
             Address::Unix(name) if name.is_empty() => socket.local = Some(Address::Unix(name)),
-            Address::Ip(address) if is_group(address.ip()) => {
+            Address::Ip(address) if self.is_group(address.ip()) => {
                 refuse_ipv6_group(address.ip())?;
                 self.bind_to(id, address)?;
             }
@@ -275,83 +261,9 @@ impl Kernel {
                 return if is_free { unsupported("IP_FREEBIND") } else { fail(EADDRNOTAVAIL) };
             }
             Address::Ip(address) => self.bind_to(id, address)?,
-            Address::Unix(name) => {
-                if !name.starts_with('\0') {
-                    let file = self.create_socket_file(&name);
-                    self.socket_at(id).file =
-                        Some(file.map_err(|it| if it == EEXIST { EADDRINUSE } else { it })?);
-                } else if self.abstract_socket(id, &name).is_some() {
-                    return fail(EADDRINUSE);
-                }
-                self.socket_at(id).local = Some(Address::Unix(name));
-            }
+            Address::Unix(name) => self.bind_unix(id, name)?,
         }
         self.socket_at(id).bound = asked;
-        Ok(0)
-    }
-
-    /// An empty file stands for the socket on the disk, and outlives it as a real one does.
-    fn create_socket_file(&mut self, name: &str) -> Result<u64> {
-        let path = self.resolve(&self.process().directory, name, Last::Keep)?;
-        self.prepare_to_add(&path)?;
-        let file = self.io.tree.create(&path).map_err(super::paths::errno)?.metadata();
-        self.record_creation(&path, file, libc::S_IFSOCK | 0o777);
-        Ok(file.ok_or(EIO)?.inode)
-    }
-
-    /// An accepted socket reports its listener's name, but does not have it.
-    fn named_socket(&self, is_it: impl Fn(&Socket) -> bool) -> Option<ObjectId> {
-        let mut objects = self.io.objects.iter();
-        objects
-            .find(|(_, it)| it.socket.as_deref().is_some_and(|it| !it.is_accepted && is_it(it)))
-            .map(|it| it.0)
-    }
-
-    /// Each style of socket has abstract names of its own.
-    fn abstract_socket(&mut self, asker: ObjectId, name: &str) -> Option<ObjectId> {
-        let style = self.socket_at(asker).style;
-        self.named_socket(|it| {
-            it.style == style && matches!(&it.local, Some(Address::Unix(own)) if own == name)
-        })
-    }
-
-    fn socket_with_file(&self, name: &str) -> Result<Option<ObjectId>> {
-        let path = self.resolve(&self.process().directory, name, Last::Follow)?;
-        let file = super::paths::found(self.io.tree.stat(&path))?.ok_or(ENOENT)?;
-        self.check_permission(Some(file), libc::W_OK)?;
-        Ok(self.named_socket(|it| it.file == Some(file.inode)))
-    }
-
-    fn connect_unix(&mut self, id: ObjectId, name: &str) -> Answer {
-        let named = match name.starts_with('\0') {
-            true => self.abstract_socket(id, name),
-            false => self.socket_with_file(name)?,
-        };
-        let listener = named.ok_or(ECONNREFUSED)?;
-        let style = self.socket_at(listener).style;
-        if style != self.socket_at(id).style {
-            return fail(Errno(libc::EPROTOTYPE));
-        } else if style == SOCK_DGRAM {
-            return unsupported("a Unix datagram socket");
-        } else if !matches!(self.io.kind(listener), Kind::Listener(_)) {
-            return fail(ECONNREFUSED);
-        }
-        let backlog = self.socket_at(listener).backlog as usize;
-        if matches!(self.io.kind(listener), Kind::Listener(waiting) if waiting.len() > backlog) {
-            let waits = self.io.objects[id].flags & O_NONBLOCK == 0;
-            return if waits { Err(Stop::Wait(Wait::AnyObject)) } else { fail(EAGAIN) };
-        }
-        let socket = Socket {
-            peer: self.socket_at(id).local.clone().or(Some(Address::unspecified(AF_UNIX))),
-            credentials: self.own_credentials(),
-            is_accepted: true,
-            ..self.socket_at(listener).clone()
-        };
-        self.socket_at(id).credentials = self.socket_at(listener).credentials;
-        let accepted = self.add_socket(Kind::Null, socket, 0);
-        self.socket_at(id).peer = self.socket_at(listener).local.clone();
-        self.join([id, accepted]);
-        self.queue_for_accept(listener, accepted);
         Ok(0)
     }
 
@@ -383,7 +295,7 @@ impl Running<'_> {
             }
             self.listen_on_port(port)?;
         } else {
-            self.socket_at(id).credentials = self.own_credentials();
+            self.listen_unix(id)?;
         }
         *self.io.kind(id) = Kind::Listener(VecDeque::new());
         self.update_listeners();
@@ -421,6 +333,7 @@ impl Running<'_> {
                 self.connect_tcp(id, to)
             }
             (Kind::Unconnected, Ok(Address::Unix(name))) if is_unix => self.connect_unix(id, &name),
+            (Kind::Tcp(_), _) if is_unix => fail(EISCONN),
             (Kind::Channel(_) | Kind::Listener(_), _) => fail(EISCONN),
             _ => fail(EAFNOSUPPORT),
         }
@@ -499,152 +412,5 @@ impl Running<'_> {
         }
         self.write_address(pointer, length, &address, family)?;
         Ok(0)
-    }
-
-    pub fn send_to(
-        &mut self,
-        descriptor: i32,
-        buffers: Buffers,
-        flags: i32,
-        pointer: u64,
-        length: u64,
-    ) -> Answer {
-        let transfer = self.prepare_sending(descriptor, flags, pointer, length)?;
-        self.write(descriptor, buffers, transfer)
-    }
-
-    fn prepare_sending(
-        &mut self,
-        descriptor: i32,
-        flags: i32,
-        pointer: u64,
-        length: u64,
-    ) -> std::result::Result<Transfer, Stop> {
-        let id = self.socket_of(descriptor)?;
-        if flags & libc::MSG_FASTOPEN != 0 {
-            return Err(Stop::Refused(EOPNOTSUPP));
-        }
-        if flags & libc::MSG_MORE != 0 && matches!(self.io.kind(id), Kind::Udp(_)) {
-            return unsupported("MSG_MORE on a datagram");
-        }
-        let to = (pointer != 0 && length as u32 != 0)
-            .then(|| self.read_address(pointer, length))
-            .transpose()?;
-        // Programs send to the system's logger this way, and carry on when it is not there.
-        if let (Some(Address::Unix(name)), SOCK_DGRAM) = (&to, self.socket_at(id).style) {
-            self.connect_unix(id, name)?;
-        }
-        Ok(Transfer { flags, to, ..Transfer::default() })
-    }
-
-    /// Stops at the flags of `recv` that are not emulated.
-    pub fn check_receiving(&mut self, descriptor: i32, flags: i32) -> Answer {
-        let (id, has) = (self.socket_of(descriptor)?, |wanted: i32| flags & wanted == wanted);
-        let Socket { family, style, .. } = *self.socket_at(id);
-        match style {
-            _ if has(libc::MSG_ERRQUEUE) && family != AF_UNIX => fail(EAGAIN),
-            SOCK_STREAM if has(libc::MSG_TRUNC) && family != AF_UNIX => {
-                unsupported("MSG_TRUNC on TCP")
-            }
-            SOCK_STREAM if has(libc::MSG_PEEK | libc::MSG_WAITALL) => {
-                unsupported("MSG_PEEK and MSG_WAITALL")
-            }
-            _ => Ok(0),
-        }
-    }
-
-    pub fn receive_from(
-        &mut self,
-        descriptor: i32,
-        buffers: Buffers,
-        flags: i32,
-        pointer: u64,
-        length: u64,
-    ) -> Answer {
-        let id = self.socket_of(descriptor)?;
-        let datagram = match self.io.kind(id) {
-            Kind::Udp(inbox) => inbox.next_sender().map(|from| (from, inbox.next_length())),
-            _ => None,
-        };
-        let message = match self.io.kind(id) {
-            Kind::Channel(channel) => channel.next_message(),
-            _ => None,
-        };
-        let count = self.read(descriptor, buffers, Transfer { flags, ..Transfer::default() })?;
-        let Some((from, whole)) = datagram else {
-            self.write_sized(pointer, length, &[])?;
-            return Ok(message
-                .filter(|_| flags & libc::MSG_TRUNC != 0)
-                .map_or(count, |it| it as u64));
-        };
-        let family = self.socket_at(id).family;
-        let from = if family == AF_NETLINK { Address::Netlink(0) } else { Address::Ip(from) };
-        self.write_address(pointer, length, &from, family)?;
-        Ok(if flags & libc::MSG_TRUNC != 0 { whole as u64 } else { count })
-    }
-
-    pub fn sendmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
-        let [name, name_length, array, count, control, control_length]: [u64; 6] =
-            self.memory().read(header)?;
-        let id = self.socket_of(descriptor)?;
-        let ancillary = self.read_control_messages(id, control, control_length)?;
-        let transfer = self.prepare_sending(descriptor, flags, name, name_length)?;
-        self.write(descriptor, Buffers::Many(array, count), Transfer { ancillary, ..transfer })
-    }
-
-    pub fn recvmsg(&mut self, descriptor: i32, header: u64, flags: i32) -> Answer {
-        self.check_receiving(descriptor, flags)?;
-        let [name, _, array, count, control, room]: [u64; 6] = self.memory().read(header)?;
-        let (id, room) = (self.socket_of(descriptor)?, if control == 0 { 0 } else { room });
-        let mut received = self.control_messages(id, room as usize)?;
-        let (buffers, capacity) =
-            (Buffers::Many(array, count), self.capacity(Buffers::Many(array, count))? as u64);
-        let whole =
-            self.receive_from(descriptor, buffers, flags | libc::MSG_TRUNC, name, header + 8)?;
-        self.add_arrivals(&mut received, flags)?;
-        let (messages, is_cut) = (received.bytes, received.is_cut);
-        if !messages.is_empty() {
-            self.memory().write_bytes(control, &messages)?;
-        }
-        let cuts = if whole > capacity { libc::MSG_TRUNC } else { 0 }
-            | if is_cut { libc::MSG_CTRUNC } else { 0 };
-        // The length of the control data, and the flags.
-        self.memory().write(
-            header + 40,
-            [messages.len() as i32, 0, cuts | flags & libc::MSG_CMSG_CLOEXEC],
-        )?;
-        Ok(if flags & libc::MSG_TRUNC != 0 { whole } else { whole.min(capacity) })
-    }
-
-    pub fn recvmmsg(&mut self, descriptor: i32, array: u64, count: u32, flags: i32) -> Answer {
-        let waits = self.io.objects[self.socket_of(descriptor)?].flags & O_NONBLOCK == 0;
-        let wants_all = waits && flags & (libc::MSG_WAITFORONE | libc::MSG_DONTWAIT) == 0;
-        let received = self.many_messages(array, count, |it, header, more| {
-            it.recvmsg(descriptor, header, flags | more)
-        })?;
-        if wants_all && received < count.into() {
-            unsupported("a wait for several messages")
-        } else {
-            Ok(received)
-        }
-    }
-
-    /// `sendmmsg` and `recvmmsg`. Only the first message may wait.
-    pub fn many_messages(
-        &mut self,
-        array: u64,
-        count: u32,
-        one: impl Fn(&mut Self, u64, i32) -> Answer,
-    ) -> Answer {
-        for index in 0..u64::from(count) {
-            let header = array + 64 * index;
-            self.call().progress = 0;
-            match one(self, header, if index == 0 { 0 } else { libc::MSG_DONTWAIT }) {
-                Ok(length) => self.memory().write(header + 56, length as u32)?,
-                Err(_) if index > 0 => return Ok(index),
-                Err(stop) => return Err(stop),
-            }
-        }
-        Ok(count.into())
     }
 }

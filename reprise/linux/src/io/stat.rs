@@ -128,7 +128,11 @@ impl Kernel {
     pub(super) fn status_of_read_only(&self, file: &ReadOnlyFile) -> Status {
         match file.entry {
             Some(id) => self.status_in_root(id, &file.path),
-            None => Status::synthetic(&file.path, S_IFREG | 0o444, file.size()),
+            // Go reads `/etc/hosts` again only if its time or its length has changed.
+            None => Status {
+                modified: self.cluster.moves() * 1_000_000_000,
+                ..Status::synthetic(&file.path, S_IFREG | 0o444, file.size())
+            },
         }
     }
 

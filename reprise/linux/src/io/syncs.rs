@@ -119,6 +119,13 @@ impl Running<'_> {
     /// Makes the calling thread wait for these syncs while the others run on.
     pub(super) fn sync_and_answer(&mut self, mut syncs: Vec<Sync>, answer: u64) -> Answer {
         syncs.retain(|it| !it.file.metadata().is_some_and(|it| is_in_memory(it.inode)));
+        // Nobody waits for another machine's disk.
+        let is_visited = |sync: &mut Sync| {
+            sync.file.metadata().is_none_or(|file| reprise_host::split_inode(file.inode).is_some())
+        };
+        for visited in Vec::from_iter(syncs.extract_if(.., is_visited)) {
+            visited.file.sync().map_err(errno)?;
+        }
         if syncs.is_empty() {
             return Ok(answer);
         }

@@ -71,6 +71,9 @@ impl Kernel {
             "/dev/choice" => Synthetic::Device(Kind::Choices),
             "/dev/antithesis" | "/tmp/sdk.jsonl" => Synthetic::Device(Kind::Output(Stream::Sdk)),
             "/dev" => Synthetic::Directory,
+            "/etc/hosts" if let Some(text) = self.cluster.hosts_file(self.node) => {
+                file(text.into_bytes().into(), None)
+            }
             _ if path.ends_with(super::paths::REMOVED) => Synthetic::Directory,
             _ if self.io.sdk.files.contains(path) => Synthetic::Device(Kind::Output(Stream::Sdk)),
             _ => match self.place(path).beneath {

@@ -1,13 +1,13 @@
 //! TCP sockets, on the simulator's connections.
 
-use super::addresses::{Address, Route, on_network_of};
+use super::addresses::{Address, Route, loopback_address};
 use super::replies::Reply;
 use super::sockets::{Socket, Use};
 use super::{Kind, ObjectId};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, Stop, fail, unsupported};
 use libc::{EPOLLERR, EPOLLHUP, EPOLLIN, EPOLLOUT, EPOLLRDHUP, IPPROTO_TCP, SOL_SOCKET};
-use reprise_host::{Keepalive, Party, SocketError, SocketId, Span, address_of};
+use reprise_host::{Keepalive, NodeId, Party, SocketError, SocketId, Span};
 use std::cmp::Reverse;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
@@ -117,7 +117,26 @@ impl Running<'_> {
             while let Ok(connection) = self.machine().accept(socket) {
                 self.hand_to_listener(port, connection);
             }
+        } else {
+            self.accept_from_other_machines(socket);
         }
+    }
+
+    /// Makes an object one end of a connection that stands for a Unix socket's.
+    pub(super) fn attach_direct_connection(&mut self, id: ObjectId, socket: SocketId) {
+        let is_accepted = self.socket_at(id).is_accepted;
+        *self.io.kind(id) =
+            Kind::Tcp(Connection { is_accepted, ..Connection::new(socket, false, false) });
+        self.io.connections.insert(socket, id);
+    }
+
+    /// Where a connection to an address goes. A balancer with no machine in service refuses it.
+    fn balance(&mut self, to: SocketAddr) -> Option<(NodeId, u16)> {
+        let IpAddr::V4(address) = to.ip() else { return None };
+        let choices = self.cluster.behind(address, to.port())?;
+        let choice = self.host.random() as usize % choices.len().max(1);
+        // Nothing listens on port zero.
+        Some(choices.get(choice).copied().unwrap_or((self.node, 0)))
     }
 
     /// The listeners that are at any of these addresses.
@@ -149,10 +168,10 @@ impl Running<'_> {
         };
         let [peer, own] = route.unwrap_or(match (socket.local_ip().map(|it| it.ip()), party) {
             (Some(IpAddr::V4(ip)), Party::Node(node)) if ip.is_loopback() => {
-                [on_network_of(ip, node).into(), ip.into()]
+                [loopback_address(node).into(), ip.into()]
             }
             (Some(ip), _) if ip.is_loopback() => [Ipv4Addr::LOCALHOST.into(), ip],
-            _ => [party.address().into(), address_of(self.node).into()],
+            _ => [self.address_of(party).into(), self.own_address().into()],
         });
         let socket = Socket {
             local: Some(Address::Ip((own, port).into())),
@@ -175,6 +194,7 @@ impl Running<'_> {
 
     /// Has the simulator's listeners take only what some socket here listens for.
     pub(super) fn update_listeners(&mut self) {
+        self.close_unused_shared_listeners();
         for (port, listener) in self.io.listeners.clone() {
             let is_used = self.bound_sockets().any(|(id, it)| {
                 matches!(self.io.objects[id].kind, Kind::Listener(_))
@@ -193,7 +213,9 @@ impl Running<'_> {
     pub(super) fn connect_tcp(&mut self, id: ObjectId, to: SocketAddr) -> Answer {
         let is_first_try = matches!(self.io.kind(id), Kind::Unconnected);
         if is_first_try {
-            let Route { source, to, node } = self.route(id, to)?;
+            let behind = self.balance(to).map(|(node, port)| (self.cluster.address_of(node), port));
+            let balancer = behind.and(Some(to));
+            let Route { source, to, node } = self.route(id, behind.map_or(to, Into::into))?;
             let own_port = self.socket_at(id).local_ip().map(|it| it.port()).filter(|&it| it != 0);
             if own_port.is_some_and(|port| self.is_route_taken((source, port).into(), to)) {
                 return unsupported("the two addresses of another connection, or its own twice");
@@ -210,7 +232,7 @@ impl Running<'_> {
             }
             *self.io.kind(id) = Kind::Tcp(Connection::new(socket, true, own_port.is_some()));
             (self.socket_at(id).local, self.socket_at(id).peer) =
-                (Some(Address::Ip(local.into())), Some(Address::Ip(to)));
+                (Some(Address::Ip(local.into())), Some(Address::Ip(balancer.unwrap_or(to))));
             self.io.connections.insert(socket, id);
             self.apply_tcp_options(id);
         }
@@ -271,6 +293,9 @@ impl Running<'_> {
     pub(super) fn apply_tcp_options(&mut self, id: ObjectId) {
         let Kind::Tcp(Connection { socket, .. }) = *self.io.kind(id) else { return };
         let options = self.socket_at(id);
+        if options.family == libc::AF_UNIX {
+            return;
+        }
         let seconds = |name| Span::millis(options.number(IPPROTO_TCP, name) as u64 * 1_000);
         let keepalive = (options.option(SOL_SOCKET, libc::SO_KEEPALIVE) != 0).then(|| Keepalive {
             idle: seconds(libc::TCP_KEEPIDLE),
@@ -296,7 +321,10 @@ impl Running<'_> {
         let result = machine.receive(socket, bytes, peeks);
         bytes.truncate(result.unwrap_or(0));
         if !bytes.is_empty() {
-            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip);
+            let from = self.socket_at(id).peer.as_ref().and_then(Address::ip).or_else(|| {
+                let (party, port) = self.machine().socket_state(socket).peer?;
+                Some((self.address_of(party), port).into())
+            });
             let reply = self.connection(id).reply.read(if peeks { &[] } else { bytes });
             self.report_input(from, reply);
         }

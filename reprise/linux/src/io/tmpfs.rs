@@ -19,7 +19,7 @@ pub(super) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.try_lock().expect("only the simulator's thread uses it")
 }
 
-fn is_within(path: &str, directory: &str) -> bool {
+pub(super) fn is_within(path: &str, directory: &str) -> bool {
     path.strip_prefix(directory).is_some_and(|rest| rest.is_empty() || rest.starts_with('/'))
 }
 
@@ -269,99 +269,4 @@ impl FileTree for Tmpfs {
         };
         Ok(lock(&self.names).iter().filter_map(entry).collect())
     }
-}
-
-/// The disk, with the files in memory mounted on it.
-pub(super) struct Mounts {
-    disk: Arc<dyn FileTree>,
-    memory: Arc<Tmpfs>,
-    /// A system that starts with files at the mount point has that directory on its disk.
-    is_mounted: bool,
-}
-
-impl Mounts {
-    pub fn new(disk: Arc<dyn FileTree>, memory: Arc<Tmpfs>) -> Mounts {
-        Mounts { is_mounted: disk.peek(MOUNT_POINT).is_none(), disk, memory }
-    }
-
-    fn with_inode(&self, inode: u64) -> &dyn FileTree {
-        if is_in_memory(inode) { &*self.memory } else { &*self.disk }
-    }
-
-    fn at(&self, path: &str) -> &dyn FileTree {
-        if self.is_mounted && is_within(path, MOUNT_POINT) { &*self.memory } else { &*self.disk }
-    }
-}
-
-/// The caller makes sure that two paths are on one file system.
-impl FileTree for Mounts {
-    fn stat(&self, path: &str) -> Result<Metadata, PathError> {
-        self.at(path).stat(path)
-    }
-
-    fn peek(&self, path: &str) -> Option<Metadata> {
-        self.at(path).peek(path)
-    }
-
-    fn free_bytes(&self) -> Option<u64> {
-        self.disk.free_bytes()
-    }
-
-    fn change_attributes(&self, inode: u64, change: &dyn Fn(&mut Attributes)) {
-        self.with_inode(inode).change_attributes(inode, change);
-    }
-
-    fn peek_contents(&self, path: &str) -> Vec<u8> {
-        self.at(path).peek_contents(path)
-    }
-
-    fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {
-        self.at(path).install(path, is_directory, attributes);
-    }
-
-    fn install_link(&self, from: &str, to: &str) {
-        self.at(from).install_link(from, to);
-    }
-
-    fn install_contents(&self, inode: u64, bytes: &[u8]) {
-        self.with_inode(inode).install_contents(inode, bytes);
-    }
-
-    fn open(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
-        self.at(path).open(path)
-    }
-
-    fn create(&self, path: &str) -> Result<Arc<dyn File>, PathError> {
-        self.at(path).create(path)
-    }
-
-    fn make_directory(&self, path: &str) -> Result<(), PathError> {
-        self.at(path).make_directory(path)
-    }
-
-    fn remove_file(&self, path: &str) -> Result<(), PathError> {
-        self.at(path).remove_file(path)
-    }
-
-    fn remove_directory(&self, path: &str) -> Result<(), PathError> {
-        self.at(path).remove_directory(path)
-    }
-
-    fn rename(&self, from: &str, to: &str) -> Result<(), PathError> {
-        self.at(from).rename(from, to)
-    }
-
-    fn link(&self, from: &str, to: &str) -> Result<(), PathError> {
-        self.at(from).link(from, to)
-    }
-
-    fn list(&self, path: &str) -> Result<Vec<(String, Metadata)>, PathError> {
-        self.at(path).list(path)
-    }
-}
-
-/// Fails unless a file at one path could get the other as a name.
-pub(super) fn require_one_file_system(from: &str, to: &str) -> crate::errno::Result<()> {
-    let is_same = is_within(from, MOUNT_POINT) == is_within(to, MOUNT_POINT);
-    if is_same { Ok(()) } else { Err(crate::errno::EXDEV) }
 }

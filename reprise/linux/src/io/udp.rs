@@ -2,14 +2,14 @@
 //! numbers in front, so every fault that affects messages affects it.
 
 use super::addresses::{Address, Route};
-use super::multicast::{Interface, is_group, refuse_ipv6_group};
+use super::multicast::{Interface, refuse_ipv6_group};
 use super::sockets::Socket;
 use super::{Kind, ObjectId, Transfer};
 use crate::errno::*;
 use crate::kernel::{Answer, Kernel, Running, unsupported};
-use reprise_host::{NodeId, address_of, node_at};
+use reprise_host::NodeId;
 use std::collections::VecDeque;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 const DATAGRAM_BYTES_MAX: usize = 65_507;
 /// A socket drops what arrives while it holds this many datagrams.
@@ -46,14 +46,15 @@ impl Envelope {
         [prefix, &self.from.port().to_be_bytes(), &port.to_be_bytes(), payload].concat()
     }
 
-    fn decode(sender: NodeId, message: &[u8]) -> Option<(Envelope, u16, &[u8])> {
+    fn decode(sender: Ipv4Addr, message: &[u8]) -> Option<(Envelope, u16, &[u8])> {
         let (ttl, group, rest) = match *message {
             [0, 0, ttl, a, b, c, d, ref rest @ ..] => (ttl, Some([a, b, c, d].into()), rest),
             _ => (DEFAULT_TTL, None, message),
         };
         let (&[a, b, c, d], payload) = rest.split_first_chunk()?;
-        let from = (address_of(sender), u16::from_be_bytes([a, b])).into();
-        let group = group.filter(|&it| is_group(it)).map(|it| (it, Interface::Ethernet));
+        let from = (sender, u16::from_be_bytes([a, b])).into();
+        let group =
+            group.filter(|it: &IpAddr| !it.is_unspecified()).map(|it| (it, Interface::Ethernet));
         Some((Envelope { from, to: None, group, ttl }, u16::from_be_bytes([c, d]), payload))
     }
 }
@@ -61,16 +62,6 @@ impl Envelope {
 impl Socket {
     pub fn time_to_live(&self) -> u8 {
         self.options.get(&(libc::IPPROTO_IP, libc::IP_TTL)).map_or(DEFAULT_TTL, |&it| it as u8)
-    }
-
-    pub fn takes_datagrams_from(&self, from: SocketAddr) -> bool {
-        // The network does not tell a machine's two addresses apart.
-        let canonical = |it: SocketAddr| match it.ip() {
-            IpAddr::V4(ip) if let Some(node) = node_at(ip) => (address_of(node), it.port()).into(),
-            _ => it,
-        };
-        let is_sender = |peer: &Address| peer.ip().map(canonical) == Some(canonical(from));
-        self.style == libc::SOCK_DGRAM && self.peer.as_ref().is_none_or(is_sender)
     }
 }
 
@@ -130,7 +121,7 @@ impl Kernel {
         refuse_ipv6_group(to.ip())?;
         self.refuse_other_family(id, to)?;
         let local = self.bind_anywhere(id)?;
-        let (source, to) = if is_group(to.ip()) {
+        let (source, to) = if self.is_group(to.ip()) {
             (self.route_to_group(id, to.ip()).map(|it| self.address_on(it))?.into(), to)
         } else {
             self.route(id, to).map(|it| (it.source, it.to))?
@@ -142,10 +133,17 @@ impl Kernel {
         Ok(0)
     }
 
+    pub(super) fn takes_datagrams_from(&self, socket: &Socket, from: SocketAddr) -> bool {
+        let is_sender = |peer: &Address| {
+            peer.ip().map(|peer| self.canonical(peer)) == Some(self.canonical(from))
+        };
+        socket.style == libc::SOCK_DGRAM && socket.peer.as_ref().is_none_or(is_sender)
+    }
+
     /// The socket that gets what comes from one address to any of some others.
     fn receiver(&self, from: SocketAddr, to: &[SocketAddr]) -> Option<ObjectId> {
         let takers = self.bound_sockets().filter(|(_, socket)| {
-            socket.takes_datagrams_from(from) && to.iter().any(|&it| socket.is_at(it))
+            self.takes_datagrams_from(socket, from) && to.iter().any(|&it| socket.is_at(it))
         });
         takers.min_by_key(|it| std::cmp::Reverse(it.1.precedence())).map(|it| it.0)
     }
@@ -192,7 +190,11 @@ impl Kernel {
 
 impl Running<'_> {
     pub fn receive_datagram(&mut self, sender: NodeId, message: &[u8]) {
-        let Some((envelope, port, payload)) = Envelope::decode(sender, message) else { return };
+        let Some((envelope, port, payload)) =
+            Envelope::decode(self.cluster.address_of(sender), message)
+        else {
+            return;
+        };
         if envelope.group.is_some() {
             return self.deliver_to_group(envelope, port, payload);
         }
@@ -220,7 +222,7 @@ impl Running<'_> {
         let peer = self.socket_at(id).peer.as_ref().and_then(Address::ip);
         let port = self.bind_anywhere(id)?.port();
         let to = transfer.to.as_ref().and_then(Address::ip).or(peer).ok_or(EDESTADDRREQ)?;
-        let route = (!is_group(to.ip())).then(|| self.route(id, to)).transpose()?;
+        let route = (!self.is_group(to.ip())).then(|| self.route(id, to)).transpose()?;
         self.inbox(id).error.take().map_or(Ok(()), Err)?;
         if self.inbox(id).is_output_shut {
             return Err(EPIPE);

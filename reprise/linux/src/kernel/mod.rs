@@ -86,6 +86,7 @@ pub(crate) struct Kernel {
     accesses_to_watch: u64,
     pub node: NodeId,
     pub hostname: String,
+    pub cluster: Rc<crate::Cluster>,
     pub processes: Slab<GuestProcess>,
     pub threads: Slab<Box<Thread>>,
     pub io: Io,
@@ -321,11 +322,12 @@ impl Kernel {
             accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
+            cluster: command.cluster.clone(),
             root: command.root,
             first_user: command.user,
             processes: Slab::default(),
             threads: Slab::default(),
-            io: Io::new(machine(host), luck),
+            io: Io::new(machine(host), node, command, image, luck),
             clock: Clock::default(),
             lateness_max: 0,
             current: 0,
@@ -376,6 +378,11 @@ impl Kernel {
     #[inline]
     pub fn call(&mut self) -> &mut Unfinished {
         self.thread().call.get_or_insert_default()
+    }
+
+    /// Has that call tried again then, even if what it waits for has not happened.
+    pub fn try_again_after(&mut self, nanos: u64) {
+        self.call().deadline = Some(self.clock.monotonic + nanos);
     }
 
     #[inline]

@@ -120,6 +120,7 @@ impl Running<'_> {
         let mut running = Running { kernel, host };
         if running.read_clocks() {
             running.scheduler.interest = running.machine().interest();
+            running.take_neighbours_changes();
             apply(&mut running);
             running.run_threads();
         }

@@ -9,8 +9,11 @@ include!("../../guest/numbers.rs");
 
 const QUIET_SECONDS_MAX: f64 = 1e9;
 
-/// The command that asks for a quiet period, whose one argument is a number of seconds.
+/// The command that asks for a quiet period, whose one argument is a number of seconds, `--pause`
+/// or `--unpause`.
 pub const STOP_FAULTS_COMMAND: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/stop-faults"));
+/// The command that tries a connection or an HTTP request: `probe ADDRESS PORT [PATH]`.
+pub const PROBE_COMMAND: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/probe"));
 /// The library through which Antithesis's SDKs take their choices and send their messages.
 pub const SDK_LIBRARY: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/libvoidstar.so"));
 
@@ -53,8 +56,18 @@ impl Running<'_> {
 
     fn stop_faults(&mut self, argument: u64) -> Answer {
         let text = if argument == 0 { String::new() } else { self.memory().string(argument)? };
-        let Ok(seconds @ 0.0..=QUIET_SECONDS_MAX) = text.trim().parse::<f64>() else {
-            return unsupported(format_args!("`{text}` in place of a number of seconds"));
+        let caller = self.process().parent.map_or(0, |parent| self.processes[parent].pid);
+        let seconds = match (text.trim(), text.trim().parse::<f64>()) {
+            (_, Ok(seconds @ 0.0..=QUIET_SECONDS_MAX)) => seconds,
+            ("--pause", _) => {
+                self.machine().hold_faults(caller);
+                0.0
+            }
+            ("--unpause", _) => {
+                self.machine().release_faults(caller);
+                return Ok(0);
+            }
+            _ => return unsupported(format_args!("`{text}` in place of a number of seconds")),
         };
         let length = Span::micros((seconds * 1e6) as u64);
         let Some(wait) = self.machine().ask_for_quiet(length) else { return Ok(0) };
@@ -63,7 +76,7 @@ impl Running<'_> {
     }
 
     fn ask_again_after(&mut self, wait: Span) {
-        self.call().deadline = Some(self.clock.monotonic + wait.as_micros() * 1_000);
+        self.try_again_after(wait.as_micros() * 1_000);
     }
 
     /// No program expects these calls to be interrupted, so the thread only seems slow.

@@ -137,15 +137,15 @@ impl Program {
                 "value_bytes_min": 1, "value_bytes_max": 1, "rate": 0,
             },
         });
-        let command = Command {
-            program: "/bin/program".into(),
-            arguments: vec![argument.into()],
-            directory: "/data".into(),
-            user: self.user,
-            ..Command::default()
-        };
         // The seccomp backstop stays with its thread, and with any compiler that the thread starts.
         let simulate = || {
+            let command = Command {
+                program: "/bin/program".into(),
+                arguments: vec![argument.into()],
+                directory: "/data".into(),
+                user: self.user,
+                ..Command::default()
+            };
             STARTS.set(Some((self.image.clone(), command)));
             let outcome =
                 reprise::run::<Lab<NODES>>(&Plan::from_json(&plan.to_string()).unwrap(), watcher);

@@ -347,5 +347,7 @@ fn places(stacks: &[Stack]) -> String {
 }
 
 pub fn is_client(node: NodeId) -> bool {
-    node.0 >= loaded().description.nodes
+    let description = &loaded().description;
+    node.0 >= description.nodes
+        && description.machines.get(node.index()).is_none_or(|machine| !machine.is_spared)
 }

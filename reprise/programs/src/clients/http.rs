@@ -4,7 +4,7 @@ use super::{GARBAGE, ReadyMade, check_placeholders, fill, note_reply, value_of};
 use crate::loaded::loaded;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use reprise::registers::{FIRST_VALUE, Heard, Op, Parsed, Reply, Request, Value};
-use reprise_host::{NodeId, address_of};
+use reprise_host::NodeId;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 use std::collections::BTreeMap;
@@ -161,7 +161,8 @@ fn node_named_in(url: &str) -> Option<NodeId> {
         (&loaded().description, url.split_once("//")?.1.split([':', '/']).next()?);
     (0..options().nodes.unwrap_or(description.nodes)).map(NodeId).find(|&node| {
         let machine = &description.machines[node.index()];
-        let own = [machine.hostname.clone(), node.to_string(), address_of(node).to_string()];
+        let address = description.network.addresses[node.index()];
+        let own = [machine.hostname.clone(), node.to_string(), address.to_string()];
         own.iter().chain(&machine.aliases).any(|name| name == host)
     })
 }

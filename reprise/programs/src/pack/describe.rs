@@ -4,18 +4,20 @@
 use super::file::{Group, SystemFile, VariedSetting};
 use super::machine::{Contents, absolute, machine};
 use super::roots::{COMMON, Roots};
-use super::{PackError, placeholders};
+use super::{PackError, folders, network, placeholders};
 use crate::bundle::Blobs;
 use crate::checks::dependencies;
 use crate::clients::{READ_BACK, ReadyMade};
 use crate::composer::{AT_ONCE, AT_ONCE_MAX, SCHEDULE, SCHEDULE_MAX};
-use crate::description::{BlobId, Description, MACHINES_MAX, Machine, Trial};
+use crate::description::{BlobId, Description, Folder, MACHINES_MAX, Machine, Trial};
 use crate::finally;
+use crate::folders::{KEEPER, KEEPER_MAX};
+use crate::lifecycle::NEW_ADDRESSES;
 use crate::node::CLIENT_LATENESS;
 use crate::readiness::{WAIT_FOR_SERVICE, stated_conditions};
 use crate::tester_files;
 use reprise::Setting;
-use reprise_host::{NodeId, Span, address_of};
+use reprise_host::{NodeId, Span};
 use reprise_linux::Branch;
 use reprise_plan::FaultKind;
 use std::path::Path;
@@ -39,13 +41,16 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         roots: Roots::new(base, &file.library_path)?,
         blobs: Blobs::default(),
         not_placeholders: file.not_placeholders.clone(),
+        addresses: Vec::new(),
     };
     super::test_commands::spare_their_services(&mut file, &mut contents.roots);
     let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
-    let (nodes, clients) = (count(&file.node), count(&file.client) + count(&file.finally));
+    file.spared = file.node.extract_if(.., |group| !group.faults).collect();
+    let nodes = count(&file.node);
+    let clients = count(&file.spared) + count(&file.client) + count(&file.finally);
     if nodes == 0 || nodes + clients > MACHINES_MAX {
         return Err(PackError::Invalid(format!(
-            "a system needs at least one [[node]], and can have {MACHINES_MAX} nodes and clients \
+            "a system needs at least one [[node]] that faults strike, and can have {MACHINES_MAX} nodes and clients \
              in all; this has {nodes} nodes and {clients} clients and final commands"
         )));
     }
@@ -72,19 +77,20 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     super::roles::check(&file)?;
     placeholders::check(&file)?;
 
+    let subnet = network::subnet(&file)?;
+    contents.addresses = network::addresses(&file, subnet)?;
     let mut machines = Vec::new();
-    let groups = file.groups();
-    let versions = 1 + groups.clone().map(|group| group.upgrades.len()).max().unwrap_or_default();
-    for group in groups.flat_map(|group| std::iter::repeat_n(group, group.count.into())) {
-        let id = NodeId(machines.len() as u8);
+    let versions = 1 + file.groups().map(|group| group.upgrades.len()).max().unwrap_or_default();
+    for (group, id) in file.machines() {
         let machine = machine(group, id, versions, &mut contents);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
-    let each = file.groups().flat_map(|group| std::iter::repeat_n(group, group.count.into()));
-    for (group, id) in each.zip((0..).map(NodeId)) {
+    machines[nodes..][..count(&file.spared)].iter_mut().for_each(|it| it.is_spared = true);
+    for (group, id) in file.machines() {
         let after = awaited_machines(&group.after, &machines);
         machines[id.index()].after = after.map_err(|error| PackError::Machine(id, error.into()))?;
     }
+    let network = network::describe(&file, &machines, subnet, &contents.addresses)?;
     let mut for_each_node = |command: &Group| {
         (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut contents)).collect()
     };
@@ -113,10 +119,9 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     let also_used = file.also_uses.iter().map(|path| absolute("/", path));
     contents.roots.common.add_used(&also_used.collect::<Result<_, _>>()?);
     contents.roots.common.add_unwinder()?;
-    for (path, text) in
-        [("/etc/hosts", hosts_file(&machines)?), ("/etc/resolv.conf", String::new())]
-    {
-        contents.roots.put_in_all(path, Branch::read_only(text.leak().as_bytes()))?;
+    // The kernel fills in the first. Name lookup needs no name server, since that has every machine.
+    for path in ["/etc/hosts", "/etc/resolv.conf"] {
+        contents.roots.put_in_all(path, Branch::read_only(&[]))?;
     }
     for (place, source) in &file.read_only {
         contents.roots.share(&absolute("/", place)?, source)?;
@@ -124,6 +129,8 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     for (path, bytes) in tester_files::FILES {
         contents.roots.put_in_all(path, Branch::read_only(bytes.to_vec().leak()))?;
     }
+
+    let folders = folders::describe(&file, &mut machines, &mut contents)?;
 
     let mut known_bugs = file.known_bug.clone();
     for bug in &mut known_bugs {
@@ -143,6 +150,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         name: file.name.clone().unwrap_or_else(|| first_program.display().to_string()),
         machines,
         nodes: nodes as u8,
+        network,
         roots: BlobId::default(),
         code: Vec::new(),
         settings,
@@ -155,7 +163,8 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
             .filter(|it| it.1.per_node)
             .map(|it| it.0.clone())
             .collect(),
-        profile: profile(&file, versions > 1, !test_commands.is_empty()),
+        profile: profile(&file, versions > 1, !test_commands.is_empty(), &folders),
+        folders,
         test_commands,
         ready_made,
         service: file.service,
@@ -224,7 +233,7 @@ fn check_promises(file: &SystemFile) -> Result<(), String> {
 fn check_phases(file: &SystemFile) -> Result<(), PackError> {
     const LONGEST: Span = Span::secs(86_400);
     let is_never_printed = |text: &String| text.is_empty() || text.contains('\n');
-    let problem = if file.node.iter().any(|node| node.sets_up) {
+    let problem = if file.node.iter().chain(&file.spared).any(|node| node.sets_up) {
         "only a [[client]] can have `sets_up`, since a node that exits is started again"
     } else if file.client.iter().chain(&file.finally).any(|it| !it.may_exit_with.is_empty()) {
         "only a [[node]] can have `may_exit_with`; a client may have `may_fail = true`"
@@ -297,49 +306,33 @@ fn settings(file: &SystemFile) -> Result<Vec<Setting>, PackError> {
     file.settings.iter().map(setting).collect()
 }
 
-/// Name lookup needs no name server, since every machine is in the hosts file.
 /// The machines that have any of these names.
 fn awaited_machines(names: &[String], machines: &[Machine]) -> Result<Vec<NodeId>, PackError> {
     let mut awaited = Vec::new();
     for name in names {
-        let has_name = |(it, id): &(&Machine, NodeId)| {
-            it.hostname == *name || it.aliases.contains(name) || id.to_string() == *name
-        };
-        let named = Vec::from_iter(machines.iter().zip((0..).map(NodeId)).filter(has_name));
+        let named = Vec::from_iter(network::called(name, machines));
         let can_tell =
             |it: &Machine| it.sets_up || it.ready.is_some() || !it.ready_check.is_empty();
-        if named.is_empty() || !named.iter().all(|(it, _)| can_tell(it)) {
+        if named.is_empty() || !named.iter().all(|id| can_tell(&machines[id.index()])) {
             return Err(PackError::Invalid(format!(
                 "it starts after `{name}`, which must be a machine that has `ready`, `ready_check` or `sets_up`"
             )));
         }
-        awaited.extend(named.iter().map(|(_, id)| id));
+        awaited.extend(named);
     }
     Ok(awaited)
-}
-
-fn hosts_file(machines: &[Machine]) -> Result<String, PackError> {
-    let mut text = String::from("127.0.0.1 localhost\n");
-    for (machine, id) in machines.iter().zip((0..).map(NodeId)) {
-        let mut names =
-            [&[machine.hostname.clone(), id.to_string()], &machine.aliases[..]].concat();
-        names.dedup();
-        let is_odd = |it: char| !it.is_ascii_alphanumeric() && !"-._".contains(it);
-        if let Some(name) = names.iter().find(|it| it.is_empty() || it.contains(is_odd)) {
-            let problem =
-                format!("`{name}` is no host name; use letters, digits, `-`, `.` and `_`");
-            return Err(PackError::Machine(id, Box::new(PackError::Invalid(problem))));
-        }
-        text += &format!("{} {}\n", address_of(id), names.join(" "));
-    }
-    Ok(text)
 }
 
 fn table(text: &str) -> Table {
     text.parse().expect("our own profiles are TOML")
 }
 
-fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> String {
+fn profile(
+    file: &SystemFile,
+    has_upgrades: bool,
+    has_test_commands: bool,
+    folders: &[Folder],
+) -> String {
     let mut profile = table(DEFAULT_PROFILE);
     if file.profile.get("settings").is_some_and(|it| it.get("tears_leave_garbage").is_some()) {
         // That setting describes a tear within a sector, and would otherwise have no effect.
@@ -373,6 +366,13 @@ fn profile(file: &SystemFile, has_upgrades: bool, has_test_commands: bool) -> St
     }
     if !file.profile.contains_key("duration") {
         overlay(&mut profile, table(LONG_RUNS));
+    }
+    if folders.iter().any(|folder| folder.keepers.len() > 1) {
+        overlay(&mut profile, table(&format!("settings.{KEEPER}.range = [0, {KEEPER_MAX}]")));
+    }
+    if file.node.iter().any(|group| group.changes_address) {
+        let rule = format!("settings.{NEW_ADDRESSES} = {{ range = 1, percent = 70 }}");
+        overlay(&mut profile, table(&rule));
     }
     if has_upgrades {
         overlay(&mut profile, table("faults.upgrade.percent = 90"));

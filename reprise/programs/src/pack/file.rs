@@ -2,7 +2,7 @@
 
 use crate::clients::{HttpClients, ReadyMade, RedisClients, SqlClients};
 use crate::unused::UnusedInput;
-use reprise_host::Span;
+use reprise_host::{NodeId, Span};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 
@@ -14,10 +14,18 @@ pub struct SystemFile {
     pub build: Option<String>,
     #[serde(default)]
     pub node: Vec<Group>,
+    /// Those of the nodes that have `faults = false`, once they have been set apart.
+    #[serde(skip)]
+    pub spared: Vec<Group>,
     #[serde(default)]
     pub client: Vec<Group>,
     #[serde(default)]
     pub finally: Vec<Group>,
+    /// The range of the machines' addresses, such as `172.30.0.0/24`.
+    pub subnet: Option<String>,
+    /// The Services of Kubernetes that have an address.
+    #[serde(skip)]
+    pub balancers: Vec<Balanced>,
     #[serde(default)]
     pub promises: reprise::history::Promises,
     #[serde(default)]
@@ -98,13 +106,21 @@ impl SystemFile {
 
     /// The tables that describe machines, in the order in which those are numbered.
     pub fn groups(&self) -> impl Iterator<Item = &Group> + Clone {
-        self.node.iter().chain(&self.client).chain(&self.finally)
+        self.node.iter().chain(&self.spared).chain(&self.client).chain(&self.finally)
+    }
+
+    /// The table of each machine, in order.
+    pub fn machines(&self) -> impl Iterator<Item = (&Group, NodeId)> + Clone {
+        let each = self.groups().flat_map(|group| std::iter::repeat_n(group, group.count.into()));
+        each.zip((0..).map(NodeId))
     }
 
     /// The keys that have no effect where they stand.
     pub fn unused_keys(&self) -> Vec<UnusedInput> {
         let mut unused = Vec::new();
-        for (table, groups) in [("client", &self.client), ("finally", &self.finally)] {
+        for (table, groups) in
+            [("node", &self.spared), ("client", &self.client), ("finally", &self.finally)]
+        {
             if groups.iter().any(|group| !group.upgrades.is_empty()) {
                 unused.push(UnusedInput::new(format!("{table}.upgrades"), "only nodes get faults"));
             }
@@ -118,6 +134,13 @@ impl SystemFile {
         }
         unused
     }
+}
+
+/// An address that leads each connection to one of some machines.
+pub struct Balanced {
+    pub names: Vec<String>,
+    /// For each of its ports, the machines' host names and their ports.
+    pub ports: BTreeMap<u16, Vec<(String, u16)>>,
 }
 
 /// A number in the programs' arguments, environment or text files that seeds vary.
@@ -139,7 +162,7 @@ fn most() -> u32 {
 }
 
 /// Machines that differ only through placeholders.
-#[derive(Deserialize)]
+#[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     #[serde(default = "one")]
@@ -154,6 +177,13 @@ pub struct Group {
     /// Files and directories to lay over either, by where they go.
     #[serde(default)]
     pub mounts: BTreeMap<String, String>,
+    /// Files to lay over either, which nothing can change, with their bytes.
+    #[serde(skip)]
+    pub given_files: BTreeMap<String, Vec<u8>>,
+    /// The folders that it shares with other machines, by where they appear. Each is a name, or else a
+    /// path of this machine that starts with a dot or a slash.
+    #[serde(default)]
+    pub shared: BTreeMap<String, String>,
     /// Directories in either that are empty at each start.
     #[serde(default)]
     pub tmpfs: Vec<String>,
@@ -165,6 +195,17 @@ pub struct Group {
     /// `USER` or `USER:GROUP`.
     pub user: Option<String>,
     pub hostname: Option<String>,
+    /// What follows that in its full name.
+    pub domain: Option<String>,
+    pub address: Option<String>,
+    // Finds programs that remember a peer's address. Off because it breaks any that is given one, as
+    // with `{address}` in another's arguments. Turn it on if yours are to run where addresses change.
+    // See journal/real-harnesses.md.
+    #[serde(default)]
+    pub changes_address: bool,
+    /// Names that only it knows, each with an address or another machine's name.
+    #[serde(default)]
+    pub hosts: BTreeMap<String, String>,
     /// Further names by which it can be looked up.
     #[serde(default)]
     pub aliases: Vec<String>,
@@ -208,6 +249,29 @@ pub struct Group {
     /// Whether it is a command that must succeed before any fault.
     #[serde(default)]
     pub sets_up: bool,
+    /// Whether faults strike it, if it is a node.
+    #[serde(default = "yes")]
+    pub faults: bool,
+    /// Commands that must succeed before its program starts, at first and after each power loss.
+    #[serde(default)]
+    pub before_start: Vec<Group>,
+    /// Commands that run beside its program: at each start, and before it is asked to stop.
+    #[serde(default)]
+    pub after_start: Vec<Group>,
+    #[serde(default)]
+    pub before_stop: Vec<Group>,
+    /// Whether it is one of `after_start` that need succeed only once.
+    #[serde(default)]
+    pub once: bool,
+    /// Whether it is a node that nothing starts again if it exits with success.
+    #[serde(skip)]
+    pub may_finish: bool,
+    /// Whether it is a pod, which keeps only its volumes at a restart, and whose volumes start empty.
+    #[serde(skip)]
+    pub is_pod: bool,
+    /// Directories that a power loss empties.
+    #[serde(skip)]
+    pub scratch: Vec<String>,
     /// Whether it is a compose service whose kind is not stated.
     #[serde(skip)]
     pub may_be_client: bool,
@@ -224,9 +288,41 @@ impl Group {
             && !(self.may_fail || self.sets_up || self.ready.is_some())
     }
 
+    /// The commands that run around its program.
+    pub fn lifecycle(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.before_start.iter().chain(&self.after_start).chain(&self.before_stop)
+    }
+
+    /// One of those, with what it takes from this table. One with an image of its own takes less.
+    pub fn completing(&self, command: &Group) -> Group {
+        let own = command.clone();
+        let Group { hostname, changes_address, is_pod, .. } = self.clone();
+        if own.image.is_some() || own.root.is_some() {
+            return Group { hostname, changes_address, is_pod, ..own };
+        }
+        Group {
+            program: own.program,
+            args: own.args,
+            env: self.env.clone().into_iter().chain(own.env).collect(),
+            user: own.user.or(self.user.clone()),
+            directory: own.directory.or(self.directory.clone()),
+            once: own.once,
+            before_start: own.before_start,
+            after_start: own.after_start,
+            before_stop: own.before_stop,
+            upgrades: own.upgrades,
+            ready_check: own.ready_check,
+            ..self.clone()
+        }
+    }
+
     /// Its further keys that such a command does without.
     fn keys_of_a_machine(&self) -> impl Iterator<Item = &'static str> {
         let keys = [
+            ("address", self.address.is_some() || self.changes_address),
+            ("after_start", self.lifecycle().next().is_some()),
+            ("hosts", !self.hosts.is_empty()),
+            ("shared", !self.shared.is_empty()),
             ("after", !self.after.is_empty()),
             ("aliases", !self.aliases.is_empty()),
             ("hostname", self.hostname.is_some()),
@@ -253,4 +349,8 @@ fn four_minutes() -> Span {
 
 fn one() -> u8 {
     1
+}
+
+fn yes() -> bool {
+    true
 }

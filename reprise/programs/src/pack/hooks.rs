@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 /// Signs of an SDK that says nothing until it is first called, with its language.
 const SILENT_SDKS: [(&str, &str); 2] =
     [("linkme_ANTITHESIS_CATALOG", "Rust"), ("com/antithesis/sdk/Assert", "Java")];
-const FAULT_CONTROL: &str = "ANTITHESIS_FAULT_CONTROL";
 
 /// `files` are the contents of all that the build holds.
 pub fn unused_hooks(description: &Description, files: &[&[u8]]) -> Vec<UnusedInput> {
@@ -23,10 +22,6 @@ pub fn unused_hooks(description: &Description, files: &[&[u8]]) -> Vec<UnusedInp
     // Put together here, so that reprise's own programs do not hold the mark.
     if is_mentioned(&format!("\0{}\0", reprise_host::BUGGIFY_MARK)) {
         unused.push(UnusedInput::new("buggify!", "it never fires in an executable"));
-    }
-    if is_mentioned(FAULT_CONTROL) {
-        let reason = "it is not set; use `ANTITHESIS_STOP_FAULTS`";
-        unused.push(UnusedInput::new(FAULT_CONTROL, reason));
     }
     if description.must_reach.is_none() {
         let silent = SILENT_SDKS.iter().filter(|(sign, _)| is_mentioned(sign));

@@ -21,15 +21,66 @@ pub struct Contents {
     pub roots: Roots,
     pub blobs: Blobs,
     pub not_placeholders: Vec<String>,
+    /// By machine.
+    pub addresses: Vec<std::net::Ipv4Addr>,
 }
 
+impl Contents {
+    /// Fills in the placeholders of a table's machine.
+    pub fn filler(&self, group: &Group, id: NodeId) -> impl Fn(&String) -> String + use<> {
+        let address = (!group.changes_address).then(|| self.addresses[id.index()]);
+        let not_placeholders = self.not_placeholders.clone();
+        move |text| placeholders::fill(text, id, address, &not_placeholders)
+    }
+}
+
+/// A machine with the commands that run around its program.
 pub fn machine(
     group: &Group,
     id: NodeId,
     versions: usize,
-    Contents { roots, blobs, not_placeholders }: &mut Contents,
+    contents: &mut Contents,
 ) -> Result<Machine, PackError> {
-    let fill = |text: &String| placeholders::fill(text, id, not_placeholders);
+    if group.lifecycle().any(|it| !it.is_plain_command() || it.lifecycle().next().is_some()) {
+        return Err(PackError::invalid(
+            "a command around a start or a stop takes only `program`, `args`, `env`, `directory` and `user`",
+        ));
+    } else if group
+        .after_start
+        .iter()
+        .chain(&group.before_stop)
+        .any(|it| it.image.is_some() || it.root.is_some())
+    {
+        return Err(PackError::invalid(
+            "only `before_start` can have a `root` or an `image` of its own",
+        ));
+    }
+    let mut machine = program(group, id, versions, contents)?;
+    let mut commands = |tables: &[Group]| -> Result<Vec<Machine>, PackError> {
+        tables
+            .iter()
+            .map(|table| program(&group.completing(table), id, versions, contents))
+            .collect()
+    };
+    machine.before_start = commands(&group.before_start)?;
+    machine.after_start = commands(&group.after_start)?;
+    machine.before_stop = commands(&group.before_stop)?;
+    for command in
+        machine.before_start.iter().chain(&machine.after_start).chain(&machine.before_stop)
+    {
+        machine.files.entry(command.directory.clone()).or_default();
+    }
+    Ok(machine)
+}
+
+fn program(
+    group: &Group,
+    id: NodeId,
+    versions: usize,
+    contents: &mut Contents,
+) -> Result<Machine, PackError> {
+    let fill = &contents.filler(group, id);
+    let Contents { roots, blobs, .. } = contents;
     let root = roots.of(group, fill)?;
     let is_image = roots.config(root).is_some();
     let image = roots.config(root).cloned().unwrap_or_default();
@@ -88,7 +139,7 @@ pub fn machine(
         roots.common.add_library(library, Path::new(program))?;
     }
     let mut ready_check = Vec::from_iter(group.ready_check.iter().map(fill));
-    if let Some(name) = ready_check.first_mut() {
+    if let Some(name) = ready_check.first_mut().filter(|name| *name != tester_files::PROBE) {
         *name = match root {
             COMMON => roots.common.add_program(name)?,
             _ => find_in_root(roots, root, name, &directory, &environment["PATH"])?,
@@ -109,6 +160,11 @@ pub fn machine(
     for place in &group.tmpfs {
         tmpfs.push(roots.resolve(root, &absolute("/", &fill(place))?)?);
     }
+    tmpfs.extend(group.is_pod.then(|| "/".into()));
+    let mut scratch = Vec::new();
+    for place in &group.scratch {
+        scratch.push(roots.resolve(root, &absolute("/", place)?)?);
+    }
     for (place, source) in &group.files {
         let how = Copying::Contents { is_read_only: false, keeps_times: false };
         let source = roots.base.join(fill(source));
@@ -118,6 +174,11 @@ pub fn machine(
     let mut text_files = BTreeSet::new();
     for (place, text) in &group.text_files {
         let path = roots.resolve(root, &absolute(&directory, &fill(place))?)?;
+        if group.changes_address && text.contains("{address}") {
+            return Err(PackError::invalid(
+                "it has `changes_address`, but `text_files` are written only once; pass {address} in `args` or `env`",
+            ));
+        }
         files.insert(path.clone(), Some(blobs.add(fill(text).leak().as_bytes())));
         text_files.insert(path);
     }
@@ -136,6 +197,15 @@ pub fn machine(
         text_files,
         volumes,
         tmpfs,
+        scratch,
+        mounts: Vec::new(),
+        changes_address: group.changes_address,
+        is_spared: false,
+        may_finish: group.may_finish,
+        before_start: Vec::new(),
+        after_start: Vec::new(),
+        before_stop: Vec::new(),
+        once: group.once,
         stop_signal: given(&group.stop_signal, image.stop_signal)
             .map_or(Ok(libc::SIGTERM), |it| stop_signal(&it))?,
         may_fail: group.may_fail,

@@ -1,15 +1,19 @@
-//! Making a build from a TOML file or a compose file.
+//! Making a build from a TOML file, a compose file or manifests of Kubernetes.
 
 mod compose;
+mod deployment;
 mod describe;
 mod file;
+mod folders;
 mod gather;
 mod hooks;
 mod installed;
+mod kubernetes;
 mod layers;
 mod local;
 mod machine;
 mod mounts;
+mod network;
 mod oci;
 mod placeholders;
 mod rewritings;
@@ -89,8 +93,8 @@ pub fn pack(file: &Path, output: &Path, cache: &Path) -> Result<(), PackError> {
     let run_build = |system: &file::SystemFile| {
         system.build.iter().try_for_each(|it| run_build_command(it, base))
     };
-    let system = if compose::is_compose_file(file) {
-        compose::read(&text, base, run_build)?
+    let system = if deployment::is_yaml(file) {
+        deployment::read(&text, base, run_build)?
     } else {
         let system = toml::from_str(&text).map_err(PackError::invalid)?;
         run_build(&system)?;

@@ -25,26 +25,32 @@ enum Contents {
     Empty,
     /// A file or folder of this machine.
     Copied(String),
+    /// A file with these bytes.
+    Given(Vec<u8>),
 }
 
 impl Mounts {
     /// `None` if the root stays as it is.
     pub fn of(group: &Group, fill: impl Fn(&String) -> String) -> Option<Mounts> {
-        if group.mounts.is_empty() && group.tmpfs.is_empty() && group.read_only.is_empty() {
+        // The kernel keeps a shared folder from being changed.
+        let mut read_only =
+            group.read_only.iter().filter(|it| !group.shared.contains_key(*it)).peekable();
+        let has_files = !group.mounts.is_empty() || !group.given_files.is_empty();
+        if !has_files && group.tmpfs.is_empty() && read_only.peek().is_none() {
             return None;
         }
         let place = |given| fill(given).trim_matches('/').to_owned();
         let volumes = group.volumes.iter().filter(|it| it.starts_with('/'));
         let given = (volumes.map(|it| (it, Contents::OfRoot)))
             .chain(group.tmpfs.iter().map(|it| (it, Contents::Empty)))
-            .chain(group.mounts.iter().map(|(it, path)| (it, Contents::Copied(fill(path)))));
+            .chain(group.mounts.iter().map(|(it, path)| (it, Contents::Copied(fill(path)))))
+            .chain(
+                group.given_files.iter().map(|(it, bytes)| (it, Contents::Given(bytes.clone()))),
+            );
         let mut mounts = BTreeMap::from_iter(
             given.map(|(it, contents)| (place(it), Mount { contents, is_read_only: false })),
         );
-        group
-            .read_only
-            .iter()
-            .for_each(|it| mounts.entry(place(it)).or_default().is_read_only = true);
+        read_only.for_each(|it| mounts.entry(place(it)).or_default().is_read_only = true);
         Some(Mounts(mounts))
     }
 
@@ -58,6 +64,7 @@ impl Mounts {
                     root.get(&place).cloned().unwrap_or_else(Branch::directory)
                 }
                 Contents::Empty => Branch::directory(),
+                Contents::Given(bytes) => Branch::read_only(bytes.clone().leak()),
                 Contents::Copied(path) => {
                     let how = Copying::Contents { is_read_only: false, keeps_times: false };
                     local::copy(&base.join(path), how)?

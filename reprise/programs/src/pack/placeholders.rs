@@ -2,22 +2,29 @@
 
 use super::PackError;
 use super::file::{Group, SystemFile};
-use reprise_host::{NodeId, address_of};
+use reprise_host::NodeId;
+use std::net::Ipv4Addr;
 
-fn of_machine(id: NodeId) -> [(&'static str, String); 4] {
+fn of_machine(id: NodeId, address: Option<Ipv4Addr>) -> [(&'static str, String); 4] {
     [
         ("index", id.0.to_string()),
         ("name", id.to_string()),
-        ("address", address_of(id).to_string()),
+        ("address", address.map_or(braced("address"), |address| address.to_string())),
         ("loopback_address", format!("127.0.10.{}", id.0 + 1)),
     ]
 }
 
-/// Fills in a machine's own placeholders. Settings are left for each run to fill in.
-pub fn fill(text: &str, id: NodeId, not_placeholders: &[String]) -> String {
+/// Fills in a machine's own placeholders. Settings are left for each run to fill in, and so is an
+/// address that is not given.
+pub fn fill(
+    text: &str,
+    id: NodeId,
+    address: Option<Ipv4Addr>,
+    not_placeholders: &[String],
+) -> String {
     let replace = |text: String, (word, value): (&str, String)| text.replace(&braced(word), &value);
     let is_meant = |(word, _): &(&str, String)| not_placeholders.iter().all(|it| it != word);
-    of_machine(id).into_iter().filter(is_meant).fold(text.into(), replace)
+    of_machine(id, address).into_iter().filter(is_meant).fold(text.into(), replace)
 }
 
 /// Refuses a word in braces that nothing would fill in, since it is most likely misspelt.
@@ -25,9 +32,10 @@ pub fn check(file: &SystemFile) -> Result<(), PackError> {
     let commands = file.operator.iter().flat_map(|step| step.commands());
     let statuses =
         file.role.iter().flat_map(|it| &it.status).flatten().map(|it| ("status", false, it));
-    for (key, takes_settings, text) in file.groups().chain(commands).flat_map(texts).chain(statuses)
+    for (key, takes_settings, text) in
+        file.groups().chain(commands).flat_map(all_texts).chain(statuses)
     {
-        let mut known = Vec::from(of_machine(NodeId(0)).map(|(word, _)| word));
+        let mut known = Vec::from(of_machine(NodeId(0), None).map(|(word, _)| word));
         known.extend(file.settings.keys().map(String::as_str).filter(|_| takes_settings));
         let is_literal = |word: &str| file.not_placeholders.iter().any(|it| it == word);
         if let Some(word) = words(text).find(|word| !known.contains(word) && !is_literal(word)) {
@@ -44,17 +52,23 @@ pub fn check(file: &SystemFile) -> Result<(), PackError> {
 
 /// The words in braces, wherever a table may have placeholders.
 pub fn words_in(group: &Group) -> impl Iterator<Item = &str> {
-    texts(group).flat_map(|(.., text)| words(text))
+    all_texts(group).flat_map(|(.., text)| words(text))
+}
+
+fn all_texts(group: &Group) -> impl Iterator<Item = (&'static str, bool, &String)> {
+    [group].into_iter().chain(group.lifecycle()).flat_map(texts)
 }
 
 /// Each text in which placeholders are filled in, with its key and whether settings are too.
 fn texts(group: &Group) -> impl Iterator<Item = (&'static str, bool, &String)> {
-    let keys: [(_, _, Vec<_>); 16] = [
+    let keys: [(_, _, Vec<_>); 18] = [
         ("program", false, group.program.iter().collect()),
         ("root", false, group.root.iter().collect()),
         ("image", false, group.image.iter().collect()),
         ("mounts", false, group.mounts.keys().chain(group.mounts.values()).collect()),
         ("volumes", false, group.volumes.iter().collect()),
+        ("shared", false, group.shared.keys().chain(group.shared.values()).collect()),
+        ("address", false, group.address.iter().collect()),
         ("user", false, group.user.iter().collect()),
         ("hostname", false, group.hostname.iter().collect()),
         ("aliases", false, group.aliases.iter().collect()),
@@ -121,7 +135,7 @@ mod tests {
         {
             assert_eq!(problem("", &format!("args = ['{text}']")), None);
         }
-        assert_eq!(fill(r#"{"a":{"id":{index}}}"#, NodeId(2), &[]), r#"{"a":{"id":2}}"#);
+        assert_eq!(fill(r#"{"a":{"id":{index}}}"#, NodeId(2), None, &[]), r#"{"a":{"id":2}}"#);
     }
 
     #[test]

@@ -111,6 +111,20 @@ impl Roots {
         Ok(self.others.len() as EntryId)
     }
 
+    /// Adds a root that is no machine's.
+    pub fn add(&mut self, tree: Tree) -> EntryId {
+        self.others.push((tree, None));
+        self.others.len() as EntryId
+    }
+
+    /// The root over which a table has laid its mounts, to make this one.
+    pub fn without_mounts(&self, root: EntryId) -> EntryId {
+        match self.ids.iter().find(|(_, id)| **id == root) {
+            Some((Source::Mounted(below, _), _)) => *below,
+            _ => root,
+        }
+    }
+
     /// Present if the root is an image.
     pub fn config(&self, root: EntryId) -> Option<&RunConfig> {
         self.others[root.checked_sub(1)? as usize].1.as_ref()

@@ -63,11 +63,11 @@ pub fn find(
     roots: &mut Roots,
 ) -> Result<Vec<TestCommand>, PackError> {
     let mut commands = Vec::new();
-    for (&Machine { root, is_final, sets_up, .. }, machine) in
+    for (&Machine { root, is_final, sets_up, is_spared, .. }, machine) in
         machines.iter().zip((0..).map(NodeId))
     {
         // Every machine sees the common root, and the tests are meant for its clients.
-        if is_final || sets_up || root == COMMON && machine.0 < nodes {
+        if is_final || sets_up || root == COMMON && (machine.0 < nodes || is_spared) {
             continue;
         }
         let mut list = |path: &str| {

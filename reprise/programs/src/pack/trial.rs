@@ -151,7 +151,9 @@ pub fn run_and_print(mut bundle: Bundle, request: &str) -> Result<(), PackError>
     let is_rehearsal = rehearsed.is_some();
     if let Some(command) = rehearsed {
         let alone = &mut bundle.description;
-        (alone.machines, alone.nodes) = (vec![Machine { ready: None, ..command }], 1);
+        let (mounts, before_start, after_start) = Default::default();
+        let command = Machine { ready: None, mounts, before_start, after_start, ..command };
+        (alone.machines, alone.nodes) = (vec![command], 1);
         alone.test_commands.clear();
         (alone.setup_complete, alone.recover_within) = (Some(false), Span::ZERO);
     }

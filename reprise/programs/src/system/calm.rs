@@ -90,7 +90,7 @@ impl Programs {
     pub(super) fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
         let description = &loaded().description;
         if description.ready_made.is_some()
-            || description.machines.len() > description.nodes.into()
+            || description.machines[description.nodes.into()..].iter().any(|it| !it.is_spared)
             || !self.history.history().calls().is_empty()
         {
             self.computations.excuse_idle_threads();

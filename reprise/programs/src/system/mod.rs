@@ -15,7 +15,10 @@ use crate::checks::stray_lines::StrayLines;
 use crate::checks::{assertions, disk_model, flushing, keys, steps, stops, threads};
 use crate::clients::{self, READ_BACK, ReadyMade};
 use crate::composer::{self, Composer, Phase};
+use crate::description::Network;
 use crate::finally;
+use crate::folders;
+use crate::lifecycle::NEW_ADDRESSES;
 use crate::loaded::loaded;
 use crate::node::{CLIENT_LATENESS, Pending, ProgramNode};
 use crate::pack::trial;
@@ -28,7 +31,7 @@ use reprise::{
     Arrival, ClientEvent, Clients, Damage, Host, Inspector, Machines, NodeId, Observation,
     PlanError, Rng, Setting, Setup, Span, Spec, Survival, System, Violation,
 };
-use reprise_linux::Report;
+use reprise_linux::{Cluster, Report};
 use reprise_plan::Departure;
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +99,8 @@ impl System for Programs {
             setting(composer::SCHEDULE, 0, 0, composer::SCHEDULE_MAX),
             setting(composer::AT_ONCE, 0, 0, composer::AT_ONCE_MAX),
             setting(CLIENT_LATENESS, 0, 0, 1_000_000),
+            setting(folders::KEEPER, 0, 0, folders::KEEPER_MAX),
+            setting(NEW_ADDRESSES, 0, 0, 1),
             setting("tcp_buffer_bytes", 256 << 10, 1 << 10, 16 << 20),
         ];
         Spec {
@@ -137,6 +142,7 @@ impl System for Programs {
             Composer::new(setup.settings[composer::SCHEDULE], setup.settings[composer::AT_ONCE]);
         let readiness = Readiness::new(setup, composer.is_setting_up());
         let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
+        let Network { subnet, addresses, names, balancers } = &description.network;
         Ok(Programs {
             pending: Rc::new(
                 Pending {
@@ -144,6 +150,7 @@ impl System for Programs {
                     unready: readiness.awaited_machines(),
                     composer,
                     visit,
+                    cluster: Rc::new(Cluster::new(*subnet, addresses, names, balancers)),
                     ..Pending::default()
                 }
                 .into(),

@@ -8,7 +8,7 @@ use crate::checks::recovery::Witness;
 use crate::composer::{self, Phase};
 use crate::finally;
 use crate::loaded::loaded;
-use crate::node::{GUEST, Pending, READY_CHECK, STATUS, VISIT};
+use crate::node::{AFTER_START, BEFORE_STOP, GUEST, Pending, READY_CHECK, STATUS};
 use crate::pack::trial;
 use crate::readiness::Condition;
 use crate::runbook::OPERATOR;
@@ -21,6 +21,16 @@ fn counts_in_encore(report: &Report) -> bool {
         report,
         Report::CommandReceived { .. } | Report::CommandEnded { .. } | Report::Unsupported { .. }
     )
+}
+
+/// Whether a node that has exited with success is a job, such as one that makes a bucket. A server
+/// may exit so too after a fault, and must then be started again.
+fn has_done_its_work(node: NodeId) -> bool {
+    let description = &loaded().description;
+    description.machines[node.index()].may_finish
+        && !is_client(node)
+        && (trial::note(|trial| trial.finished_nodes.insert(node.0)).is_some()
+            || description.trial.finished_nodes.contains(&node.0))
 }
 
 impl Programs {
@@ -96,6 +106,12 @@ impl Programs {
                     Ok(())
                 }
                 Some(&Report::CommandEnded { tag: READY_CHECK, code }) => {
+                    if crate::node::has_standing_check(node) {
+                        let Pending { checking, cluster, lifecycles, .. } =
+                            &mut *self.pending.borrow_mut();
+                        checking.remove(&node);
+                        cluster.set_in_service(node, code == 0 && !lifecycles.is_stopping(node));
+                    }
                     match code {
                         0 if self.pending.borrow().requests.to_check.contains(&node) => {
                             self.proofs.note(Witness::ReadyCheck(node.0), world.now())
@@ -103,6 +119,16 @@ impl Programs {
                         0 => self.readiness.meet(Condition::Checked(node)),
                         _ => _ = self.pending.borrow_mut().checking.remove(&node),
                     }
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: AFTER_START, code }) => {
+                    if self.pending.borrow_mut().lifecycles.end_after_start(node, code == 0) {
+                        self.readiness.meet(Condition::Started(node));
+                    }
+                    Ok(())
+                }
+                Some(&Report::CommandEnded { tag: BEFORE_STOP, .. }) => {
+                    self.pending.borrow_mut().lifecycles.end_before_stop(node);
                     Ok(())
                 }
                 Some(&Report::CommandEnded { tag: GUEST, code }) => {
@@ -156,16 +182,25 @@ impl Programs {
                     trial::note(|trial| trial.log.add(node, text));
                     self.read_line(world, node, *process, text, *origin)
                 }
+                Some(&Report::Exited { code: 0, terminated })
+                    if self.pending.borrow().lifecycles.preparation(node).is_some() =>
+                {
+                    if !terminated {
+                        self.pending.borrow_mut().lifecycles.end_preparation(node);
+                    }
+                    Ok(())
+                }
+                Some(Report::Exited { code: 0, terminated: false }) if has_done_its_work(node) => {
+                    self.finish_machine(world, node);
+                    Ok(())
+                }
                 Some(Report::Exited { code: 0, .. })
                     if is_client(node) && composer::has_commands(node) =>
                 {
                     Err(composer::stranded(node))
                 }
                 Some(Report::Exited { code: 0, .. }) if is_client(node) => {
-                    self.pending.borrow_mut().finished.insert(node);
-                    let finish = Finish { at: world.now(), since_boot: world.since_boot() };
-                    self.liveness.finished.insert(node, finish);
-                    self.readiness.meet(Condition::Finished(node));
+                    self.finish_machine(world, node);
                     Ok(())
                 }
                 // Even if its failure is not reported, it has given its verdict.
@@ -181,7 +216,7 @@ impl Programs {
                     Ok(())
                 }
                 Some(Report::CommandReceived { tag, reply }) => {
-                    if ![GUEST, STATUS, READY_CHECK, VISIT].contains(tag) {
+                    if (*tag as usize) < loaded().description.test_commands.len() {
                         self.liveness.note_input_of_command(world.now());
                         self.note_reply(world.now(), reply);
                     }
@@ -199,6 +234,14 @@ impl Programs {
             },
             _ => Ok(()),
         }
+    }
+
+    /// Its program has exited with success, and is not started again.
+    fn finish_machine(&mut self, world: &dyn Inspector, node: NodeId) {
+        self.pending.borrow_mut().finished.insert(node);
+        let finish = Finish { at: world.now(), since_boot: world.since_boot() };
+        self.liveness.finished.insert(node, finish);
+        self.readiness.meet(Condition::Finished(node));
     }
 
     /// What has gone wrong before the first departure is not for that reason.

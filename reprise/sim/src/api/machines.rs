@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Machines {
     /// How many further machines run client programs. They are numbered after the nodes and boot
-    /// like them, but no fault strikes them. There can be 16 machines in all.
+    /// like them, but no fault strikes them. There can be 32 machines in all.
     pub client_machines: u8,
     /// By node, the TCP port to which [`Clients::connect`](crate::Clients::connect) goes. If this
     /// is empty, clients' connections reach a node as events.

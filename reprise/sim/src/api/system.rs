@@ -231,7 +231,7 @@ pub trait System: Sized {
 pub struct Spec {
     /// Its name.
     pub name: &'static str,
-    /// The number of nodes, at most 16.
+    /// The number of nodes, at most 32.
     pub nodes: u8,
     /// The roles at which faults can be aimed.
     pub roles: &'static [&'static str],

@@ -138,7 +138,7 @@ impl Pages {
         Pages(pages.map(|page| page.try_into().unwrap_or(u32::MAX)))
     }
 
-    fn bytes(self) -> Range<usize> {
+    pub fn bytes(self) -> Range<usize> {
         self.0[0] as usize * PAGE..self.0[1] as usize * PAGE
     }
 }
@@ -465,7 +465,7 @@ impl Drive {
 }
 
 /// Some bytes of a file, unless no file can have them.
-fn extent(offset: u64, len: u64) -> Result<Range<usize>, DiskError> {
+pub(super) fn extent(offset: u64, len: u64) -> Result<Range<usize>, DiskError> {
     let end = offset.checked_add(len).filter(|&end| end <= MAX_FILE_BYTES);
     Ok(offset as usize..end.ok_or(DiskError::Full)? as usize)
 }

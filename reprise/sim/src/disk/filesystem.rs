@@ -26,6 +26,10 @@ pub(crate) struct FileSystem {
     pub(super) generation: u64,
     /// See [`Condition::torn_write_kind`](crate::Condition::torn_write_kind).
     pub torn_write_kind: u32,
+    /// How many handles other machines have on each inode. Those outlive this machine's processes.
+    pub(super) visitors: BTreeMap<Ino, u32>,
+    /// How often the whole contents have been replaced, which gives the inodes other numbers.
+    pub(super) replacements: u32,
 }
 
 impl FileSystem {
@@ -88,8 +92,9 @@ impl FileSystem {
         (0..self.inodes.len()).for_each(|ino| self.free_if_orphan(ino));
     }
 
-    fn free_if_orphan(&mut self, ino: Ino) {
+    pub(super) fn free_if_orphan(&mut self, ino: Ino) {
         if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles + inode.links == 0)
+            && !self.visitors.contains_key(&ino)
             && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
         {
@@ -165,6 +170,6 @@ impl FileSystem {
 
     /// `other`, made fit to take this one's place before checks that have been following this one.
     pub fn successor(&self, other: FileSystem) -> FileSystem {
-        FileSystem { generation: self.generation + 1, ..other }
+        FileSystem { generation: self.generation + 1, replacements: self.replacements + 1, ..other }
     }
 }

@@ -4,7 +4,8 @@
 //! - [`inode::Inode`] tracks which changes to them are not synced yet;
 //! - [`FileSystem`] gives inodes names;
 //! - [`Drive`] adds latency and faults;
-//! - [`Mount`] is one process's handle on a drive.
+//! - [`Mount`] is one process's handle on a drive;
+//! - [`Bay`] lets other machines reach that drive, for the folders that they share.
 
 mod contents;
 mod crash_points;
@@ -26,6 +27,7 @@ mod tree;
 mod tree_mount;
 #[cfg(test)]
 mod tree_tests;
+mod visits;
 
 pub(crate) use contents::Holders;
 pub(crate) use crash_points::AwaitedCall;
@@ -35,3 +37,4 @@ pub(crate) use errors::error_for;
 pub(crate) use filesystem::FileSystem;
 pub(crate) use mount::Mount;
 pub(crate) use power_loss::{DiskPromises, PowerCut};
+pub(crate) use visits::Bay;

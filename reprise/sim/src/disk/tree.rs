@@ -161,6 +161,13 @@ impl FileSystem {
         Metadata { inode: ino as u64 + FIRST_NUMBER, is_directory, size, room, links, attributes }
     }
 
+    /// A file's bytes, or none if nothing has this path.
+    pub(super) fn contents_at(&mut self, path: &str) -> Vec<u8> {
+        let Ok(ino) = self.resolve(path) else { return Vec::new() };
+        let contents = self.inode(ino).cache();
+        contents.to_vec(0..contents.len())
+    }
+
     /// `number` is the inode's number in its [`Metadata`].
     pub(super) fn attributes(&mut self, number: u64) -> &mut Attributes {
         &mut self.inode((number - FIRST_NUMBER) as Ino).attributes

@@ -68,11 +68,7 @@ impl FileTree for TreeMount {
     }
 
     fn peek_contents(&self, path: &str) -> Vec<u8> {
-        let mut drive = self.0.inspect();
-        let files = drive.view();
-        let Ok(ino) = files.resolve(path) else { return Vec::new() };
-        let contents = files.inode(ino).cache();
-        contents.to_vec(0..contents.len())
+        self.0.inspect().view().contents_at(path)
     }
 
     fn install(&self, path: &str, is_directory: bool, attributes: Attributes) {

@@ -10,7 +10,7 @@ pub(super) struct EqualState {
     /// By position. The check ends once an operator's step may have rewritten the log.
     hashes: Agreement<u64, u64>,
     /// Each node's latest position, with the life of the process that had it.
-    positions: [Option<(u32, u64)>; 16],
+    positions: [Option<(u32, u64)>; reprise_host::MACHINES_MAX as usize],
 }
 
 impl EqualState {

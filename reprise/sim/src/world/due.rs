@@ -156,7 +156,7 @@ impl Due {
             Due::Boot(node) => (7, node.0.into()),
             Due::Wake(node) => (8, node.0.into()),
             Due::SyncEnds { node, .. } => (9, node.0.into()),
-            Due::Inbound(node, input) => (10, u32::from(node.0) << 12 | input.source()),
+            Due::Inbound(node, input) => (10, u32::from(node.0 % 16) << 12 | input.source()),
             Due::Segment { lane, .. } => (9, 256 + u32::from(lane)),
             Due::SocketChanged(_) | Due::Keepalive(_) | Due::Probe(_) => (9, 255),
             Due::Output { client, .. } | Due::Downstream { client, .. } => (11, client & 0xffff),

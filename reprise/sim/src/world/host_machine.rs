@@ -54,6 +54,19 @@ impl Machine for Context<'_, '_> {
         wait
     }
 
+    fn hold_faults(&mut self, caller: u32) {
+        if self.is_alive() {
+            self.world.hold_faults((self.node, caller));
+        }
+    }
+
+    fn release_faults(&mut self, caller: u32) {
+        if self.is_alive() {
+            self.world.recorder.call(b'q', 0, || "let faults strike again".into());
+            self.world.release_faults((self.node, caller));
+        }
+    }
+
     fn version(&self) -> u8 {
         self.world.machines[self.node.index()].version
     }
@@ -86,6 +99,11 @@ impl Machine for Context<'_, '_> {
 
     fn files(&mut self) -> Arc<dyn FileTree> {
         self.world.machine(self.node).mount.tree()
+    }
+
+    fn files_of(&mut self, keeper: NodeId) -> Arc<dyn FileTree> {
+        let bay = self.world.machine(keeper).bay.clone();
+        bay.visited_from(&self.world.machine(self.node).mount, keeper)
     }
 
     fn volatile_state(&mut self) -> &mut Option<Arc<dyn Any + Send + Sync>> {
@@ -123,6 +141,13 @@ impl Machine for Context<'_, '_> {
         // That port is for handler nodes, and nothing listens on the one that replaces it.
         let port = if port == super::tcp::PEER_PORT { u16::MAX } else { port };
         self.world.connect_socket(Party::Node(self.node), own_port, to, port)
+    }
+
+    fn connect_directly(&mut self, to: NodeId, port: u16) -> Option<SocketId> {
+        self.step().then_some(())?;
+        let word = u64::from(port) << 8 | u64::from(to.0);
+        self.world.recorder.call(b'o', word, || format!("connect to a Unix socket of {to}"));
+        self.world.connect_directly(self.node, to, port)
     }
 
     fn send(&mut self, socket: SocketId, bytes: &[u8]) -> Result<usize, SocketError> {

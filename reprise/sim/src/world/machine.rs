@@ -12,7 +12,7 @@ use super::triggers::Countdown;
 use super::{Due, Input, NEVER, QueuedEvent, UnfinishedJob, World};
 use crate::afterlife;
 use crate::clock::{MonotonicClock, WallClock};
-use crate::disk::{Drive, Mount, StrayWrite};
+use crate::disk::{Bay, Drive, Mount, StrayWrite};
 use crate::luck::{Draws, Purpose, mix};
 use crate::{DiskWork, Rng};
 use reprise_host::{ConnId, Disk, Job, NodeId};
@@ -84,6 +84,8 @@ pub(crate) struct Machine {
     /// What its operating system keeps until the power fails.
     pub volatile_state: Option<Arc<dyn Any + Send + Sync>>,
     pub mount: Arc<Mount>,
+    /// Where other machines find that mount.
+    pub bay: Arc<Bay>,
     pub directory: Arc<dyn Disk>,
     pub seat: super::seat::Seat,
     pub stray_write: Option<StrayWrite>,
@@ -170,6 +172,7 @@ impl Machine {
             timers: Vec::new(),
             processor: Default::default(),
             threads: Default::default(),
+            bay: Bay::holding(&mount),
             directory: mount.directory(),
             mount,
             seat: Default::default(),
@@ -209,6 +212,7 @@ impl Machine {
         self.mount = Mount::new(drive);
         self.mount.drive().instructions.killed_at = self.killed_at;
         self.directory = self.mount.directory();
+        self.bay.put(&self.mount);
         self.seat.end_write(now);
         self.power = Power::Idle;
         self.life += 1;

@@ -68,6 +68,7 @@ pub(crate) struct World<'a> {
     pub sim_settings: SimSettings,
     pub calm_at: u64,
     quiet_until: u64,
+    quiet: quiet::Requests,
     pub chooser: choices::Chooser,
 
     pub now: u64,
@@ -206,7 +207,11 @@ impl<'a> World<'a> {
         let first_replaced = operator.0 + u8::from(!hooks.runbook.is_empty());
         let has_spares =
             plan.faults.iter().any(|it| it.action.kind() == reprise_plan::FaultKind::Spare);
-        let nodes = if has_spares { 16 } else { usize::from(first_replaced) };
+        let nodes = usize::from(if has_spares {
+            first_replaced.next_multiple_of(16)
+        } else {
+            first_replaced
+        });
         let probe_marks = watcher.probe_marks();
         let mut world = World {
             plan,
@@ -215,6 +220,7 @@ impl<'a> World<'a> {
             sim_settings: SimSettings::new(settings),
             calm_at: NEVER,
             quiet_until: 0,
+            quiet: Default::default(),
             chooser: Default::default(),
             now: plan.starts_at.as_micros(),
             luck: 0,

@@ -12,7 +12,7 @@ use crate::{EntropyUsed, OsShim};
 use reprise_host::{NodeId, Span, WallTime};
 use reprise_plan::Actor;
 
-/// One for the world, one for each possible node, and the rest shared among clients.
+/// One for the world, one for each of 16 nodes, and the rest shared among clients and further nodes.
 const PARTIES: usize = 64;
 const FIRST_CLIENT: usize = 17;
 

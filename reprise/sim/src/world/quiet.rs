@@ -1,10 +1,24 @@
 //! Quiet periods: stretches without faults, which a program asks for. See journal/quiet-periods.md.
 
-use super::{Due, Power, World};
+use super::{Due, NEVER, Power, World};
+use reprise_host::NodeId;
 use reprise_plan::{Action, FaultKind, Span};
+use std::collections::BTreeSet;
 
 /// How soon to look again at something whose end is not known.
 const LOOK_AGAIN: u64 = 10_000;
+
+/// A process, by its machine and its ID.
+type Caller = (NodeId, u32);
+
+/// What the programs have asked for.
+#[derive(Default)]
+pub(super) struct Requests {
+    /// When the last period of a given length ends.
+    until: u64,
+    /// Those that keep faults away until further notice.
+    holders: BTreeSet<Caller>,
+}
 
 impl World<'_> {
     /// Whether faults that fall due now are dropped.
@@ -32,9 +46,28 @@ impl World<'_> {
             }
         }
         let begins = last_end.map_or(now, |end| end.max(now + LOOK_AGAIN));
-        self.quiet_until = self.quiet_until.max(begins + length.as_micros() + 1);
-        self.predict_kills();
+        self.quiet.until = self.quiet.until.max(begins + length.as_micros() + 1);
+        self.follow_requests_for_quiet();
         (begins > now).then(|| Span::micros(begins - now))
+    }
+
+    pub fn hold_faults(&mut self, caller: Caller) {
+        self.quiet.holders.insert(caller);
+        self.follow_requests_for_quiet();
+    }
+
+    /// One script may ask for the hold and another for its end, so a stranger ends them all.
+    pub fn release_faults(&mut self, caller: Caller) {
+        if !self.quiet.holders.remove(&caller) {
+            self.quiet.holders.clear();
+        }
+        self.quiet.until = self.quiet.until.max(self.now + 1);
+        self.follow_requests_for_quiet();
+    }
+
+    fn follow_requests_for_quiet(&mut self) {
+        self.quiet_until = if self.quiet.holders.is_empty() { self.quiet.until } else { NEVER };
+        self.predict_kills();
     }
 
     /// Ends a fault now if it has scheduled nothing for its end. Returns its end, if that is to come.

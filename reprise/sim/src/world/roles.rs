@@ -12,7 +12,7 @@ pub(crate) struct RoleWatch {
     /// Whether a fault names a kind of message on a stream, so that those must be told apart.
     pub names_stream_kinds: bool,
     /// A bit for each role that each node had after its last handler.
-    held: [u32; 16],
+    held: [u32; reprise_host::MACHINES_MAX as usize],
     /// The faults that wait, in order of time.
     waiting: Vec<(usize, Cue)>,
 }
@@ -37,7 +37,12 @@ impl RoleWatch {
         let is_needed =
             plan.faults.iter().any(follows_roles) || plan.workload.read_after_write.is_some();
         let names_stream_kinds = plan.faults.iter().flat_map(Fault::stream_kinds).next().is_some();
-        RoleWatch { is_needed, names_stream_kinds, held: [0; 16], waiting: Vec::new() }
+        RoleWatch {
+            is_needed,
+            names_stream_kinds,
+            held: [0; reprise_host::MACHINES_MAX as usize],
+            waiting: Vec::new(),
+        }
     }
 }
 

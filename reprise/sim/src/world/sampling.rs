@@ -38,7 +38,7 @@ impl World<'_> {
     #[cold]
     pub fn sample_nodes(&mut self, roles: impl Fn(NodeId) -> u32) {
         self.next_sample = self.now + SAMPLE_EVERY;
-        let mut nodes = [Condition::default(); 16];
+        let mut nodes = [Condition::default(); reprise_host::MACHINES_MAX as usize];
         for (node, condition) in self.nodes().zip(&mut nodes) {
             let machine = &self.machines[node.index()];
             condition.down = machine.power != Power::Running;

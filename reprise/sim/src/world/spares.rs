@@ -172,6 +172,9 @@ impl Machine {
         (self.jobs_spawned, self.io_tasks_started) = (old.jobs_spawned, old.io_tasks_started);
         (self.monotonic, self.wall, self.time_sync) =
             (old.monotonic.clone(), old.wall.clone(), old.time_sync.clone());
+        std::mem::swap(&mut self.bay, &mut old.bay);
+        self.bay.put(&self.mount);
+        old.bay.put(&old.mount);
         // Otherwise two machines that boot within a millisecond would draw the same numbers.
         self.random_draws = old.random_draws;
         self.monotonic.resume(now);

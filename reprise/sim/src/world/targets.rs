@@ -4,7 +4,7 @@ use reprise_host::NodeId;
 use reprise_plan::{Fault, Target};
 
 #[derive(Clone, Copy, Default, PartialEq)]
-pub(crate) struct NodeSet(u16);
+pub(crate) struct NodeSet(u32);
 
 impl NodeSet {
     pub fn contains(self, node: NodeId) -> bool {
@@ -19,7 +19,9 @@ impl NodeSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = NodeId> {
-        (0..16).map(NodeId).filter(move |&node| self.contains(node))
+        (0..(u32::BITS - self.0.leading_zeros()) as u8)
+            .map(NodeId)
+            .filter(move |&node| self.contains(node))
     }
 
     pub fn without(self, other: NodeSet) -> NodeSet {

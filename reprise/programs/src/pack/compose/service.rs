@@ -1,53 +1,33 @@
 //! One service of a compose file, as a table of a description.
 
+use super::inheritance::as_fields;
 use super::volumes::{Source, UNLIMITED, Volume};
-use super::{EXTENSION, Fields, Project, env_file, fields, items, text, texts};
+use super::{Project, env_file};
+use crate::pack::deployment::{self, EXTENSION, Fields, Kind, fields, items, text, texts};
 use crate::pack::file::Group;
-use serde::Deserialize;
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 
 /// These concern only the world outside the system, or grant what the simulator reports if it is used.
-/// Whatever `restart` says, a node that a fault has killed must be started again.
-const WITHOUT_EFFECT: [&str; 16] = [
-    "annotations",
-    "attach",
-    "build",
-    "cap_add",
-    "expose",
-    "init",
-    "labels",
-    "logging",
-    "platform",
-    "ports",
-    "privileged",
-    "pull_policy",
-    "restart",
-    "security_opt",
-    "stdin_open",
-    "tty",
-];
+/// No user is refused a file, so further groups change nothing.
+const WITHOUT_EFFECT: &str = "attach build cap_add cgroup cgroup_parent develop expose group_add init \
+    label_file logging oom_kill_disable oom_score_adj platform ports privileged profiles pull_policy \
+    security_opt stdin_open tty userns_mode";
 const ALIKE: &str = "all machines are alike";
-const LIMITS: [&str; 11] = [
-    "cap_drop",
-    "cpu_shares",
-    "cpus",
-    "cpuset",
-    "mem_limit",
-    "mem_reservation",
-    "memswap_limit",
-    "pids_limit",
-    "read_only",
-    "shm_size",
-    "ulimits",
-];
+const LIMITS: &str = "blkio_config cap_drop cpu_count cpu_percent cpu_period cpu_quota cpu_rt_period \
+    cpu_rt_runtime cpu_shares cpus cpuset mac_address mem_limit mem_reservation mem_swappiness \
+    memswap_limit pids_limit read_only shm_size storage_opt sysctls ulimits";
+const NO_NAME_SERVER: &str = "names come only from /etc/hosts";
 
-#[derive(Clone, Copy, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Kind {
-    Node,
-    Client,
-    Finally,
+fn is_among(key: &str, keys: &str) -> bool {
+    keys.split(' ').any(|known| known == key)
+}
+
+/// Whether COMPOSE_PROFILES leaves a service in.
+fn is_on(service: &Value, project: &Project<'_>) -> bool {
+    let mut active = project.variables.get("COMPOSE_PROFILES").unwrap_or_default().split(',');
+    let profiles = items(&service["profiles"]);
+    profiles.is_empty() || active.any(|on| on == "*" || profiles.iter().any(|it| it == on.trim()))
 }
 
 pub struct Service<'a, 'b> {
@@ -60,38 +40,59 @@ pub struct Service<'a, 'b> {
     environment: BTreeMap<String, String>,
     volumes: Vec<Volume>,
     aliases: Vec<String>,
+    hosts: Fields,
+    given_files: BTreeMap<String, Vec<u8>>,
+    /// Whether Docker would leave it down after a success. One that a fault has killed is started anyway.
+    may_finish: bool,
 }
 
 impl Service<'_, '_> {
     /// Gives nothing for a service that is switched off, or whose problems it has told the project.
     pub fn read(name: &str, given: &Value, project: &mut Project<'_>) -> Option<(Kind, Group)> {
         let place = format!("services.{name}");
-        let active = project.variables.get("COMPOSE_PROFILES").unwrap_or_default();
-        let profiles = items(&given["profiles"]);
-        if !profiles.is_empty() && !profiles.iter().any(|it| active.split(',').any(|on| it == on)) {
+        if !is_on(given, project) {
             project
+                .review
                 .note(&place, "it is left out, since COMPOSE_PROFILES names none of its profiles");
             return None;
         }
-        let (table, entrypoint, command, environment, volumes) = Default::default();
-        let aliases = vec![name.into()];
-        let mut service =
-            Service { name, project, table, entrypoint, command, environment, volumes, aliases };
+        let (table, entrypoint, command, environment, volumes, hosts, given_files) =
+            Default::default();
+        let (aliases, may_finish) = (vec![name.into()], true);
+        let mut service = Service {
+            name,
+            project,
+            table,
+            entrypoint,
+            command,
+            environment,
+            volumes,
+            aliases,
+            hosts,
+            given_files,
+            may_finish,
+        };
         if given["image"].is_null() {
-            service.project.problems.push(format!(
-                "{place} needs an `image`; build one, name it there, and save it in images/"
-            ));
+            // That is what Compose calls the image that it builds.
+            let own = service.project.variables.get("COMPOSE_PROJECT_NAME").unwrap_or_default();
+            let taken = match given.get("build") {
+                Some(_) => service.take("image", &format!("{own}-{name}").into(), &place),
+                None => Err("give it an `image`, and save that in images/".into()),
+            };
+            taken.unwrap_or_else(|problem| {
+                service.project.review.complain(format!("{place}: {problem}"))
+            });
         }
         for (key, value) in given.as_object().into_iter().flatten().filter(|(_, it)| !it.is_null())
         {
             let place = format!("{place}.{key}");
             if let Err(problem) = service.take(key, value, &place) {
-                service.project.problems.push(format!("{place}: {problem}"));
+                service.project.review.complain(format!("{place}: {problem}"));
             }
         }
         let finished = service.finish(&given[EXTENSION]);
         finished
-            .map_err(|problem| project.problems.push(format!("{place}.{EXTENSION}: {problem}")))
+            .map_err(|problem| project.review.complain(format!("{place}.{EXTENSION}: {problem}")))
             .ok()
     }
 
@@ -101,14 +102,29 @@ impl Service<'_, '_> {
 
     fn take(&mut self, key: &str, value: &Value, place: &str) -> Result<(), String> {
         match key {
-            "image" => {
-                self.set("image", self.project.archive_with(&text(value)?)?);
-                self.set("tag", text(value)?);
-            }
+            "image" => self.table.extend(self.project.review.image(&text(value)?)?),
             "entrypoint" => self.entrypoint = Some(words(value)?),
             "command" => self.command = words(value)?,
             "working_dir" => self.set("directory", text(value)?),
             "hostname" | "stop_signal" | "user" => self.set(key, text(value)?),
+            "domainname" => self.set("domain", text(value)?),
+            "restart" => self.may_finish = !matches!(&*text(value)?, "always" | "unless-stopped"),
+            "labels" | "annotations" => {
+                if self.project.review.spares(&as_fields(value)?, place) {
+                    self.set("faults", false);
+                }
+            }
+            "post_start" => self.set("after_start", hooks(value, true)?),
+            "pre_stop" => self.set("before_stop", hooks(value, false)?),
+            "extra_hosts" => self.take_hosts(value)?,
+            "links" => {
+                let links = texts(value)?;
+                let renamed = links.iter().filter_map(|link| link.split_once(':'));
+                self.hosts.extend(renamed.map(|(service, alias)| (alias.into(), service.into())));
+            }
+            "volumes_from" => {
+                texts(value)?.iter().try_for_each(|it| self.take_volumes_of(it, place))?
+            }
             "container_name" => self.aliases.push(text(value)?),
             "environment" => {
                 for (name, value) in self.stated_environment(value)? {
@@ -119,9 +135,8 @@ impl Service<'_, '_> {
             "env_file" => self.take_files_of_variables(value)?,
             "networks" => self.take_networks(value, place)?,
             "volumes" => {
-                for given in items(value) {
-                    self.volumes.push(Volume::read(given, place, self.project)?);
-                }
+                let own = self.volumes_of(self.name, place)?;
+                self.volumes.extend(own);
             }
             "configs" | "secrets" => {
                 items(value).iter().try_for_each(|it| self.take_file(key, it))?
@@ -131,32 +146,78 @@ impl Service<'_, '_> {
                 for (key, value) in fields(value)? {
                     match key.as_str() {
                         "replicas" => self.set("count", count(&value)?),
-                        _ => self.project.do_without(&format!("{place}.{key}"), ALIKE),
+                        _ => self.project.review.do_without(&format!("{place}.{key}"), ALIKE),
                     }
                 }
             }
             "tmpfs" => {
                 for given in texts(value)? {
                     if given.contains("size=") {
-                        self.project.do_without(place, UNLIMITED);
+                        self.project.review.do_without(place, UNLIMITED);
                     }
                     self.volumes.push(Volume::tmpfs(&given)?);
                 }
             }
-            "depends_on" | "healthcheck" if self.project.ignored.iter().any(|it| it == place) => {}
+            "depends_on" | "healthcheck" if self.project.review.ignores(place) => {}
             "depends_on" => self.take_dependencies(value, place),
             // A client may end before its first check, and nothing needs it to be healthy.
             "healthcheck" if self.is_client() && !self.is_awaited("service_healthy") => {}
             "healthcheck" => self.set("ready_check", health_check(value)?),
             "stop_grace_period" => {
-                self.project.do_without(place, "SIGKILL follows after `kill_after`")
+                self.project.review.do_without(place, "SIGKILL follows after `kill_after`")
             }
             "read_only" if value == false => {}
-            "links" if texts(value)?.iter().all(|it| !it.contains(':')) => {}
-            _ if LIMITS.contains(&key) => self.project.do_without(place, ALIKE),
-            _ if WITHOUT_EFFECT.contains(&key) || key.starts_with("x-") => {}
-            _ => self.project.refuse(place, "the simulator has nothing like it"),
+            "network_mode" if value == "bridge" || value == "default" => {}
+            "ipc" if value == "private" || value == "shareable" => {}
+            "dns" | "dns_opt" | "dns_search" => {
+                self.project.review.do_without(place, NO_NAME_SERVER)
+            }
+            _ if is_among(key, LIMITS) => self.project.review.do_without(place, ALIKE),
+            _ if is_among(key, WITHOUT_EFFECT) || key.starts_with("x-") => {}
+            _ => self.project.review.refuse(place, "the simulator has nothing like it"),
         }
+        Ok(())
+    }
+
+    fn take_hosts(&mut self, given: &Value) -> Result<(), String> {
+        for (mut name, address) in as_fields(given)? {
+            let address = match name.clone().split_once(':') {
+                Some((start, rest)) if address.is_null() => {
+                    name = start.into();
+                    rest.into()
+                }
+                _ => text(&address)?,
+            };
+            self.hosts.insert(name, address.trim_matches(['[', ']']).into());
+        }
+        Ok(())
+    }
+
+    /// A service's own. An anonymous one gets a name if `volumes_from` could share it.
+    fn volumes_of(&mut self, service: &str, place: &str) -> Result<Vec<Volume>, String> {
+        let (services, mut volumes) = (&self.project.top["services"], Vec::new());
+        let all = services.as_object().into_iter().flat_map(Fields::values);
+        let mut lent =
+            all.flat_map(|other| items(&other["volumes_from"])).filter_map(Value::as_str);
+        let is_lent = lent.any(|from| from.split(':').next() == Some(service));
+        let found = services.get(service).ok_or(format!("there is no service {service}"))?;
+        for given in items(&found["volumes"]) {
+            let mut volume = Volume::read(given, place, self.project)?;
+            if is_lent && volume.source == Source::Anonymous && !volume.is_tmpfs {
+                volume.source =
+                    Source::Named(format!("{service}:{}", volume.target.replace('/', ":")));
+            }
+            volumes.push(volume);
+        }
+        Ok(volumes)
+    }
+
+    /// Its own mounts take precedence.
+    fn take_volumes_of(&mut self, given: &str, place: &str) -> Result<(), String> {
+        let (service, mode) = given.split_once(':').unwrap_or((given, ""));
+        let mut lent = self.volumes_of(service, place)?;
+        lent.iter_mut().for_each(|volume| volume.is_read_only |= mode == "ro");
+        self.volumes.splice(..0, lent);
         Ok(())
     }
 
@@ -165,15 +226,17 @@ impl Service<'_, '_> {
         let mut after = Vec::new();
         for (name, dependency) in given.as_object().into_iter().flatten() {
             let other = &self.project.top["services"][name];
-            let is_ignored = self.project.ignored.contains(&format!("services.{name}.healthcheck"));
+            let is_ignored = self.project.review.ignores(&format!("services.{name}.healthcheck"));
             let can_tell = !is_ignored
                 && health_check(&other["healthcheck"]).is_ok_and(|it| !it.is_empty())
                 || ["ready", "ready_check"].iter().any(|key| !other[EXTENSION][key].is_null());
             match dependency["condition"].as_str() {
+                _ if dependency["required"] == false && !is_on(other, self.project) => {}
                 _ if dependency["required"] == false => self
                     .project
+                    .review
                     .do_without(place, "nothing waits for a service that is not required"),
-                Some("service_healthy") if !can_tell => self.project.do_without(
+                Some("service_healthy") if !can_tell => self.project.review.do_without(
                     place,
                     &format!("give {name} a healthcheck in this file, or x-reprise.ready"),
                 ),
@@ -191,20 +254,11 @@ impl Service<'_, '_> {
         &self,
         given: &Value,
     ) -> Result<BTreeMap<String, Option<String>>, String> {
-        let of_line = |line: String| match line.split_once('=') {
-            Some((name, value)) => (name.into(), value.into()),
-            None => (line, Value::Null),
-        };
-        let pairs = if given.is_array() {
-            texts(given)?.into_iter().map(of_line).collect()
-        } else {
-            fields(given)?
-        };
         let with_value = |(name, value): (String, Value)| match value {
             Value::Null => Ok((name.clone(), self.project.variables.get(&name).map(String::from))),
             value => Ok((name, Some(text(&value)?))),
         };
-        pairs.into_iter().map(with_value).collect()
+        as_fields(given)?.into_iter().map(with_value).collect()
     }
 
     /// Keys are read in order of name, so `environment` comes later, wins, and reports its own errors.
@@ -232,15 +286,19 @@ impl Service<'_, '_> {
             .and_then(Value::as_object)
             .is_some_and(|it| it.len() > 1)
         {
-            self.project.do_without(place, "all machines are on one network");
+            self.project.review.do_without(place, "all machines are on one network");
         }
         for (network, settings) in given.as_object().into_iter().flatten() {
             for (key, value) in fields(settings)? {
                 match key.as_str() {
                     "aliases" => self.aliases.extend(texts(&value)?),
-                    _ => self.project.refuse(
+                    "ipv4_address" if !self.table.contains_key("address") => {
+                        self.set("address", text(&value)?)
+                    }
+                    "priority" | "gw_priority" => {}
+                    _ => self.project.review.refuse(
                         &format!("{place}.{network}.{key}"),
-                        "machines get the addresses from 10.0.0.1 on",
+                        "a machine has one interface, with one address of IPv4",
                     ),
                 }
             }
@@ -248,12 +306,13 @@ impl Service<'_, '_> {
         Ok(())
     }
 
-    /// Gives the table its volumes, once it is known how many replicas there are.
-    fn set_volumes(&mut self, has_replicas: bool) {
+    /// Gives the table its volumes. Of two at one place, the later counts.
+    fn set_volumes(&mut self) {
+        let by_place = self.volumes.drain(..).map(|volume| (volume.target.clone(), volume));
+        self.volumes = BTreeMap::from_iter(by_place).into_values().collect();
         let (mut mounts, [mut plain, mut tmpfs, mut read_only]) =
             (Fields::new(), [vec![], vec![], vec![]]);
         for volume in &self.volumes {
-            volume.check_is_unshared(self.name, has_replicas, self.project);
             let target = volume.target.clone();
             read_only.extend(volume.is_read_only.then(|| target.clone()));
             match &volume.source {
@@ -265,7 +324,7 @@ impl Service<'_, '_> {
                         "{} does not exist, so {target} is an ordinary directory",
                         path.display()
                     );
-                    self.project.note(&format!("services.{}.volumes", self.name), &reason);
+                    self.project.review.note(&format!("services.{}.volumes", self.name), &reason);
                     plain.push(target);
                 }
                 _ if volume.is_tmpfs => tmpfs.push(target),
@@ -282,11 +341,19 @@ impl Service<'_, '_> {
     /// `section` is `configs` or `secrets`.
     fn take_file(&mut self, section: &str, given: &Value) -> Result<(), String> {
         let name = text(given.get("source").unwrap_or(given))?;
-        let file = self.project.top.get(section).and_then(|it| it[&name]["file"].as_str());
-        let file = file.ok_or(format!("give {section}.{name} a `file`"))?;
+        let declared = self.project.top.get(section).map_or(&Value::Null, |all| &all[&name]);
         let directory =
             std::path::Path::new(if section == "secrets" { "/run/secrets" } else { "/" });
-        let target = directory.join(given.get("target").map_or(Ok(name), text)?);
+        let target = directory.join(given.get("target").map_or(Ok(name.clone()), text)?);
+        let variable =
+            declared["environment"].as_str().and_then(|name| self.project.variables.get(name));
+        if let Some(contents) = declared["content"].as_str().or(variable) {
+            self.given_files.insert(target.display().to_string(), contents.into());
+            return Ok(());
+        }
+        let remedy =
+            format!("give {section}.{name} a `file`, its `content`, or a variable that is set");
+        let file = declared["file"].as_str().ok_or(remedy)?;
         if !self.project.base.join(file).exists() {
             return Err(format!("cannot read {file}; create it"));
         }
@@ -299,7 +366,9 @@ impl Service<'_, '_> {
     fn is_awaited(&self, condition: &str) -> bool {
         let mut services =
             self.project.top["services"].as_object().into_iter().flat_map(Fields::values);
-        services.any(|it| it["depends_on"][self.name]["condition"] == condition)
+        services.any(|it| {
+            is_on(it, self.project) && it["depends_on"][self.name]["condition"] == condition
+        })
     }
 
     fn is_client(&self) -> bool {
@@ -314,7 +383,7 @@ impl Service<'_, '_> {
             self.set("program", (!words.is_empty()).then(|| words.remove(0)));
         }
         let has_replicas = self.table.get("count").and_then(Value::as_u64) > Some(1);
-        self.set_volumes(has_replicas);
+        self.set_volumes();
         // Replicas keep the names that tell them apart.
         if !has_replicas {
             self.table.entry("hostname").or_insert(self.name.into());
@@ -325,19 +394,31 @@ impl Service<'_, '_> {
             self.set("sets_up", true);
             self.set("may_fail", true);
         }
-        let Service { mut table, environment, aliases, .. } = self;
-        let gathered = json!({ "args": words, "env": environment, "aliases": aliases });
+        let Service { mut table, environment, aliases, hosts, given_files, may_finish, .. } = self;
+        let gathered =
+            json!({ "args": words, "env": environment, "aliases": aliases, "hosts": hosts });
         table.extend(fields(&gathered)?.into_iter().chain(fields(extension)?));
-        let read = || {
-            let may_be_client = !table.contains_key("kind");
-            let kind = table.remove("kind").map_or(Ok(kind), serde_json::from_value)?;
-            serde_json::Result::Ok((
-                kind,
-                Group { may_be_client, ..serde_json::from_value(table.into())? },
-            ))
-        };
-        read().map_err(|error| error.to_string())
+        let (kind, group) = deployment::machine(table, kind)?;
+        Ok((kind, Group { given_files, may_finish, ..group }))
     }
+}
+
+/// The commands of `post_start` or `pre_stop`. Compose does not run the first again at a restart.
+fn hooks(given: &Value, once: bool) -> Result<Vec<Value>, String> {
+    let hook = |given: &Value| {
+        let words = words(&given["command"])?;
+        let (program, args) = words.split_first().ok_or("give each a `command`")?;
+        let mut env = as_fields(&given["environment"])?;
+        env.retain(|_, value| !value.is_null());
+        let env = env.into_iter().map(|(name, value)| Ok((name, text(&value)?.into())));
+        let env = env.collect::<Result<Fields, String>>()?;
+        let [user, directory] =
+            ["user", "working_dir"].map(|key| given.get(key).map(text).transpose());
+        Ok(json!({
+            "program": program, "args": args, "env": env, "user": user?, "directory": directory?, "once": once,
+        }))
+    };
+    items(given).iter().map(hook).collect()
 }
 
 /// A command as a list, or as a shell would split it.

@@ -1,6 +1,9 @@
 //! What a service has mounted, in each of the ways in which a compose file can say so.
 
-use super::{Project, fields, text};
+use super::Project;
+use crate::pack::deployment::{fields, text};
+use crate::pack::file::Group;
+use crate::pack::folders::real_path;
 use serde_json::Value;
 use std::path::{Path, PathBuf};
 
@@ -15,7 +18,7 @@ pub enum Source {
 impl Source {
     /// Whether some file could be reached through both.
     fn overlaps(&self, other: &Source, base: &Path) -> bool {
-        let real = |path: &Path| base.join(path).canonicalize().unwrap_or_else(|_| base.join(path));
+        let real = |path: &Path| real_path(base, path);
         match (self, other) {
             (Source::Named(one), Source::Named(other)) => one == other,
             (Source::Bound(one), Source::Bound(other)) => {
@@ -70,7 +73,9 @@ impl Volume {
         let mut volume = if given.is_object() {
             let kind = given["type"].as_str().unwrap_or("volume");
             if !["bind", "tmpfs", "volume"].contains(&kind) {
-                project.refuse(place, &format!("the simulator has no volumes of type {kind}"));
+                project
+                    .review
+                    .refuse(place, &format!("the simulator has no volumes of type {kind}"));
             }
             let source = given.get("source").map(text).transpose()?;
             let is_read_only = text(&given["read_only"]).is_ok_and(|it| it == "true");
@@ -88,13 +93,13 @@ impl Volume {
         };
         let options = given.as_str().and_then(|it| it.split(':').nth(2)).unwrap_or_default();
         if has_option(options, "nocopy") || given["volume"]["nocopy"] == true {
-            project.do_without(place, "a volume starts with what the image has there");
+            project.review.do_without(place, "a volume starts with what the image has there");
         }
         if !given["volume"]["subpath"].is_null() {
-            project.do_without(place, "the whole volume is mounted, whatever its `subpath`");
+            project.review.do_without(place, "the whole volume is mounted, whatever its `subpath`");
         }
         if !given["tmpfs"]["size"].is_null() {
-            project.do_without(place, UNLIMITED);
+            project.review.do_without(place, UNLIMITED);
         }
         if let Source::Named(name) = volume.source.clone() {
             volume.take_declaration(&name, project)?;
@@ -115,34 +120,35 @@ impl Volume {
             || declared.get("driver").is_some_and(|it| it != "local")
             || declared.get("external").is_some_and(|it| it != false)
         {
-            project.do_without(
+            project.review.do_without(
                 &format!("volumes.{name}"),
                 "it is a new directory on the machine's own disk",
             );
         }
         Ok(())
     }
+}
 
-    /// Machines share no files, so this names a volume through which some might talk.
-    pub fn check_is_unshared(&self, service: &str, has_replicas: bool, project: &mut Project<'_>) {
-        let mounted = project.mounted.iter().map(|(other, it)| (other.clone(), it));
-        let replica = has_replicas.then(|| (format!("another replica of {service}"), self));
-        let shares = |(_, it): &(_, &Volume)| {
-            it.source.overlaps(&self.source, project.base)
-                && !(it.is_read_only && self.is_read_only)
+/// Names the volumes of a service through which it might talk to another, or its replicas to each other.
+pub fn share(service: &str, group: &mut Group, project: &Project<'_>) {
+    for (place, (_, own)) in
+        project.mounted.iter().enumerate().filter(|(_, (name, _))| name == service)
+    {
+        let others = project
+            .mounted
+            .iter()
+            .enumerate()
+            .filter(|(other, _)| *other != place || group.count > 1);
+        let mut overlapping =
+            others.filter(|(_, (_, other))| other.source.overlaps(&own.source, project.base));
+        let is_shared =
+            overlapping.any(|(_, (_, other))| !(other.is_read_only && own.is_read_only));
+        let source = match &own.source {
+            Source::Named(name) if is_shared => name.clone(),
+            Source::Bound(path) if is_shared => project.base.join(path).display().to_string(),
+            _ => continue,
         };
-        if let Some((other, _)) = mounted.chain(replica).find(shares) {
-            let place = format!("services.{service}.volumes");
-            let reason =
-                |source: &str| format!("{other} has {source} too, but each gets a copy of its own");
-            match &self.source {
-                Source::Named(name) => project.refuse(&place, &reason(name)),
-                Source::Bound(path) => {
-                    let reason = reason(&path.to_string_lossy());
-                    project.refuse(&place, &format!("{reason}; add `:ro` if none writes there"))
-                }
-                Source::Anonymous => {}
-            }
-        }
+        group.tmpfs.retain(|target| *target != own.target);
+        group.shared.entry(own.target.clone()).or_insert(source);
     }
 }

@@ -26,7 +26,7 @@ use reprise_plan::{
 };
 
 /// The most nodes that a system may have.
-const NODES_MAX: usize = 16;
+const NODES_MAX: usize = reprise_host::MACHINES_MAX as usize;
 /// The share of patterns that are quorum shifts. They are long, and in a mutation would crowd out
 /// the rest.
 const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;

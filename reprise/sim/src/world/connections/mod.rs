@@ -29,7 +29,7 @@ pub(super) struct Connections {
     /// By direction and client.
     draws: [Vec<Draws>; 2],
     /// By node.
-    ports: [Port; 16],
+    ports: [Port; reprise_host::MACHINES_MAX as usize],
 }
 
 #[derive(Default)]

@@ -39,6 +39,20 @@ impl World<'_> {
         id
     }
 
+    pub fn connect_directly(&mut self, from: NodeId, to: NodeId, port: u16) -> Option<SocketId> {
+        let listener = *self.tcp.listeners.get(&(to, port))?;
+        let caller = (Party::Node(from), self.free_port(Party::Node(from)));
+        let callee = (Party::Node(to), port);
+        let own = self.new_socket(caller, Style::Polled, Some(callee));
+        let other = self.new_socket(callee, Style::Polled, Some(caller));
+        for (end, peer) in [(own, other), (other, own)] {
+            (self.socket(end).peer, self.socket(end).is_direct) = (Some(peer), true);
+        }
+        self.socket(listener).waiting.push_back(other);
+        self.notify_soon(listener);
+        Some(own)
+    }
+
     /// A socket that belongs to no connection, for a process that a fault has already killed.
     pub fn dead_socket(&mut self, node: NodeId) -> SocketId {
         let id = self.new_socket((Party::Node(node), 0), Style::Polled, None);

@@ -45,6 +45,7 @@ impl World<'_> {
     /// Tries to deliver a socket's first segment. If that carries bytes, they are put in `bytes`.
     pub fn deliver(&mut self, id: SocketId, bytes: &mut Vec<u8>) -> Delivery {
         let (now, socket) = (self.now, self.socket(id));
+        let uses_network = !socket.is_direct;
         let first = socket.in_flight.front().filter(|_| socket.next_attempt == now);
         let Some(first) = first.filter(|first| first.arrives_at <= now) else {
             return Delivery::Nothing;
@@ -53,6 +54,7 @@ impl World<'_> {
         let (luck, sent_at) = (mix(first.luck, first.losses.into()), first.sent_at);
         let is_connect = first.payload == Payload::Connect;
         if !first.has_queued
+            && uses_network
             && let Some(fault) = self.throttle_segment(id, from, to)
         {
             return Delivery::Held(fault);
@@ -60,7 +62,8 @@ impl World<'_> {
 
         let length = self.socket(id).in_flight[0].length();
         let kind = self.socket(id).in_flight[0].kind.clone();
-        match self.obstacle(from, to, luck, sent_at, length, kind.as_deref()) {
+        let obstacle = || self.obstacle(from, to, luck, sent_at, length, kind.as_deref());
+        match uses_network.then(obstacle).flatten() {
             Some((fault, Some(until))) => {
                 self.socket(id).in_flight[0].arrives_at = until;
                 self.schedule_first_segment(id);
@@ -70,6 +73,7 @@ impl World<'_> {
             None => {}
         }
         if let Party::Node(node) = to
+            && uses_network
             && (self.is_off(to) || is_connect && self.is_backlog_full(node, port))
         {
             return self.retransmit(id).unwrap_or(Delivery::Nothing);

@@ -70,6 +70,8 @@ struct Socket {
     peer: Option<SocketId>,
     connecting: bool,
     is_accepted: bool,
+    /// Whether it stands for a Unix socket in a shared folder, and so bypasses the network.
+    is_direct: bool,
     /// Its owner has given it up, or has died.
     closed: bool,
     error: Option<SocketError>,
@@ -169,6 +171,7 @@ impl World<'_> {
             peer: None,
             connecting: false,
             is_accepted: false,
+            is_direct: false,
             closed: false,
             error: None,
             is_private: false,
@@ -204,13 +207,13 @@ impl World<'_> {
 
     /// Queues a segment behind all that the socket has sent before.
     fn emit(&mut self, id: SocketId, payload: Payload, delay: u64) {
-        let Socket { owner, remote, .. } = *self.socket(id);
+        let Socket { owner, remote, is_direct, .. } = *self.socket(id);
         let (to, _) = remote.expect("a listener sends nothing");
         let sent_at = self.time_of(owner) + delay;
         let link = entity(owner) << 32 | entity(to);
         let key = self.key(Purpose::Tcp, link);
         let luck = self.tcp.draws.entry(link).or_default().next(key, self.now);
-        let latency = if owner == to { LOOPBACK } else { self.sim_settings.network };
+        let latency = if owner == to || is_direct { LOOPBACK } else { self.sim_settings.network };
         let (mut arrives_at, mut rng) = (sent_at + latency.draw(luck), Rng::new(luck));
         let (cause, splits) =
             (self.recorder.current(), rng.percent(self.sim_settings.stream_split_percent));
@@ -249,8 +252,8 @@ impl World<'_> {
     /// Takes bytes that a socket is about to send, and gives their kind if that is of use.
     fn note_kind(&mut self, id: SocketId, bytes: &[u8]) -> Option<Rc<str>> {
         (self.roles.names_stream_kinds || self.is_sampled()).then_some(())?;
-        let Socket { owner, remote, port, is_accepted, style, .. } = *self.socket(id);
-        let (peer, peer_port) = remote.filter(|_| style == Style::Polled)?;
+        let Socket { owner, remote, port, is_accepted, is_direct, style, .. } = *self.socket(id);
+        let (peer, peer_port) = remote.filter(|_| style == Style::Polled && !is_direct)?;
         let (from, to) = (self.as_server(owner)?, self.as_server(peer).filter(|_| peer != owner)?);
         let kind = kinds::kind_of(if is_accepted { port } else { peer_port }, !is_accepted, bytes);
         self.note_stream_message(from, to, &kind, self.time_of(owner));
@@ -339,8 +342,10 @@ impl World<'_> {
         self.close_sockets(node);
         self.tcp.time_waits.retain(|&(machine, ..), _| machine != node);
         for id in self.sockets_on(node) {
-            self.fail_socket(id, SocketError::Reset);
-            self.release(id);
+            if !self.socket(id).is_direct {
+                self.fail_socket(id, SocketError::Reset);
+                self.release(id);
+            }
         }
     }
 
@@ -375,9 +380,9 @@ impl World<'_> {
     /// Resets both ends of each connection that a node has to another machine or a client.
     pub(super) fn break_sockets(&mut self, fault: usize, node: NodeId) {
         for id in self.sockets_on(node) {
-            let Socket { remote, peer, error, .. } = *self.socket(id);
+            let Socket { remote, peer, error, is_direct, .. } = *self.socket(id);
             let (Some((other, _)), Some(peer), None) = (remote, peer, error) else { continue };
-            if other != Party::Node(node) {
+            if other != Party::Node(node) && !is_direct {
                 let other = delivery::actor(other);
                 self.took_effect(fault, || format!("the connection of {node} and {other} broke"));
                 for end in [id, peer] {
