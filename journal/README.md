@@ -27,6 +27,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
+- [A shared folder lies on one node's disk](shared-folders.md)
+- [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
+- [AddressSanitizer in one address space](address-sanitizer.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)

@@ -14,7 +14,7 @@ pub fn project() -> Workdir {
     crate::neighbours::compile(&workdir, "base/guest");
     shell(
         &workdir,
-        "tools='/bin/cat /bin/mkdir /bin/sleep'
+        "echo root:x:0:0::/: >>base/etc/passwd; tools='/bin/cat /bin/mkdir /bin/sleep'
         cp --parents -L $tools $(ldd $tools | grep -o '\\s/[^ ]*') base; tar -cf base.tar -C base .",
     );
     make_images(&workdir, &["base.tar"], json!({}));

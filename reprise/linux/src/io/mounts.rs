@@ -87,10 +87,12 @@ impl Mounts {
         if is_busy { Err(Errno(libc::EBUSY)) } else { self.require_writable(path) }
     }
 
-    /// Fails unless a file at one path could get the other as a name.
+    /// Fails unless a file at one path could get the other as a name. The name of a mount itself
+    /// belongs to what lies around it.
     pub fn require_one_file_system(&self, from: &str, to: &str) -> Result<(), Errno> {
         let [first, second] = [from, to].map(|path| {
-            (is_within(path, MOUNT_POINT), self.holding(path).map(|mount| &mount.place))
+            let around = self.holding(super::overlay::split(path).0);
+            (is_within(path, MOUNT_POINT), around.map(|mount| &mount.place))
         });
         if first == second { Ok(()) } else { Err(EXDEV) }
     }

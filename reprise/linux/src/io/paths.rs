@@ -306,6 +306,9 @@ impl Kernel {
         self.require(split(&to).0)?;
         self.prepare_to_add(&to)?;
         self.io.mounts.require_one_file_system(&from, &to)?;
+        if self.io.mounts.contents_at(&from).is_some() {
+            return fail(EXDEV);
+        }
         self.take_contents(&from)?;
         match self.io.tree.link(&from, &to) {
             Err(PathError::IsDirectory) => fail(EPERM),

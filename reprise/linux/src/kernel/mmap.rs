@@ -10,7 +10,7 @@ use libc::{MAP_ANONYMOUS, MAP_FIXED, MAP_FIXED_NOREPLACE, MAP_SHARED, MAP_STACK}
 use std::ops::Range;
 
 /// Linux would grant it, so a program has no reason to cope with a refusal.
-const FOREIGN_ADDRESS: &str = "a fixed address that the simulator keeps for other uses";
+pub(super) const FOREIGN_ADDRESS: &str = "a fixed address that the simulator keeps for other uses";
 const OVERHANG: &str = "more than the first 32 GiB of a huge reservation";
 const SHARED_CODE: &str = "code in anonymous memory that processes share";
 
@@ -51,6 +51,13 @@ impl Running<'_> {
         }
 
         let access = access_of(protection);
+        let fixed_at = has(MAP_FIXED | MAP_FIXED_NOREPLACE).then_some(hint);
+        if has(MAP_ANONYMOUS)
+            && let Some(start) =
+                self.process_mut().memory.map_for_sanitizer(fixed_at, length, access)
+        {
+            return start.or_else(|_| unsupported(FOREIGN_ADDRESS));
+        }
         let purpose = match access {
             _ if !has(MAP_ANONYMOUS) && has(MAP_SHARED) && self.is_on_disk(descriptor) => {
                 Purpose::SharedFile

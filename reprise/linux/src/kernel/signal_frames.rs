@@ -235,6 +235,11 @@ impl Running<'_> {
             }
             None => {}
         }
+        if signal == libc::SIGSEGV
+            && let Some(given) = self.process_mut().memory.give_pages_on_demand(address)
+        {
+            return given.is_ok() || self.cannot_run(super::mmap::FOREIGN_ADDRESS);
+        }
         let in_mapping =
             (signal == libc::SIGSEGV).then(|| self.fault_in_mapping(address)).flatten();
         let (signal, code) = match in_mapping {

@@ -15,6 +15,7 @@ use crate::slab::Slab;
 use crate::sys::pages::{self, Access};
 use crate::sys::switch::{Processor, Registers};
 use crate::sys::{FIXED_END, GUEST_RANGE};
+use rangemap::RangeSet;
 use std::cell::{Cell, RefCell, RefMut};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
@@ -31,6 +32,7 @@ pub const CHUNK: u64 = 1 << 30;
 /// The addresses below and above the arena's own. A chunk of them goes to the first family of processes
 /// that asks. Allocators keep tags in bits 42 to 44, so the ranges differ in those.
 pub const LENT: [Range<u64>; 2] = [GUEST_RANGE.start..16 << 40, 80 << 40..GUEST_RANGE.end];
+pub const ALL_SLOTS: Range<u64> = LENT[0].end..LENT[0].end + SLOTS as u64 * SLOT_BYTES;
 /// After the slots, each region has this much room for its frames.
 const FRAME_BYTES: u64 = 16 << 30;
 const CODE_PARKING: u64 = LENT[1].start - SLOT_BYTES;
@@ -46,7 +48,8 @@ pub type SpaceId = usize;
 /// An address space's place in a region.
 #[derive(Clone, Copy)]
 pub struct Seat {
-    /// The slots' regions come first, and then those of executables with a fixed address.
+    /// The slots' regions come first, then those of executables with a fixed address, and last
+    /// AddressSanitizer's.
     pub region: usize,
     pub member: Member,
 }
@@ -55,16 +58,21 @@ pub struct Seat {
 pub struct Seats {
     pub slot: Seat,
     fixed: Option<Seat>,
+    /// That for all its other addresses, if it runs under AddressSanitizer.
+    pub(super) sanitizer: Option<Seat>,
 }
 
 impl Seats {
     #[inline]
     pub fn at(&self, address: u64) -> Seat {
-        self.fixed.filter(|_| address < FIXED_END).unwrap_or(self.slot)
+        match address {
+            ..FIXED_END => self.fixed.unwrap_or(self.slot),
+            _ => self.sanitizer.filter(|_| !ALL_SLOTS.contains(&address)).unwrap_or(self.slot),
+        }
     }
 
     fn all(&self) -> impl Iterator<Item = Seat> + use<> {
-        std::iter::once(self.slot).chain(self.fixed)
+        std::iter::once(self.slot).chain(self.fixed).chain(self.sanitizer)
     }
 }
 
@@ -104,7 +112,7 @@ static STATE: LazyLock<Mutex<Box<State>>> = LazyLock::new(|| {
     let rooms = (slot_start(SLOTS)..).step_by(FRAME_BYTES as usize).map(|it| it..it + FRAME_BYTES);
     Mutex::new(Box::new(State {
         slots: vec![Slot::default(); SLOTS],
-        regions: rooms.take(SLOTS + fixed_code.capacity()).map(Region::new).collect(),
+        regions: rooms.take(SLOTS + fixed_code.capacity() + 1).map(Region::new).collect(),
         spaces: Slab::default(),
         shut_for: vec![None; SLOTS],
         fixed_code,
@@ -223,7 +231,7 @@ impl Arena {
         let seat = Seat { region: slot, member: state.regions[slot].join() };
         state.slots[slot].next_base = slot_start(slot) + stagger(node);
         let id = state.spaces.insert(Space {
-            seats: Seats { slot: seat, fixed: None },
+            seats: Seats { slot: seat, fixed: None, sanitizer: None },
             unloaded: Vec::new(),
             held_bytes: 0,
             real_mappings: 0,
@@ -330,7 +338,8 @@ impl Arena {
     /// Adds chunks to a slot's region, unless another slot has any. Says whether so.
     pub(super) fn lend(&self, Seat { region: slot, .. }: Seat, chunks: &[u64]) -> bool {
         let regions = &mut self.state().regions;
-        let holder = |&chunk: &u64| regions.iter().position(|it| it.real.at(chunk).is_some());
+        let holder =
+            |&chunk: &u64| regions.iter().position(|it| it.has_any_of(chunk..chunk + CHUNK));
         let is_free = chunks.iter().filter_map(holder).all(|it| it == slot);
         for &at in chunks {
             if is_free && regions[slot].real.at(at).is_none() {
@@ -339,6 +348,35 @@ impl Arena {
             }
         }
         is_free
+    }
+
+    /// Gives an address space a seat, with nothing mapped, in the region that all those under
+    /// AddressSanitizer take turns in.
+    pub(super) fn seat_sanitizer(&self, id: SpaceId) -> Seats {
+        let State { regions, spaces, .. } = &mut *self.state();
+        let (place, region) = (regions.len() - 1, regions.last_mut().expect("there are regions"));
+        let member = region.join();
+        for range in region.real.ranges() {
+            region.reset(member, range, &[], Access::None, pages::clear);
+        }
+        spaces[id].seats.sanitizer = Some(Seat { region: place, member });
+        self.forget_what_is_in_place();
+        spaces[id].seats
+    }
+
+    /// Adds a range to that region, unless a slot has borrowed some of it. Says whether so.
+    pub(super) fn lend_to_sanitizer(&self, range: &Range<u64>) -> bool {
+        let regions = &mut self.state().regions;
+        let (region, others) = regions.split_last_mut().expect("there are regions");
+        if others.iter().any(|other| other.has_any_of(range.clone())) {
+            return false;
+        }
+        let present = RangeSet::from_iter(region.real.parts(range.clone()).map(|part| part.0));
+        for gap in present.gaps(range) {
+            map_without_access(gap.clone());
+            region.real.note(gap, Access::None);
+        }
+        true
     }
 
     /// Maps an executable, and returns its base, unless there is no room. Its static data has yet to
@@ -385,10 +423,10 @@ impl Arena {
         let State { regions, spaces, .. } = &mut *self.state();
         (spaces.iter().count() < SPACES_MAX).then_some(())?;
         let mut child = spaces[id].clone();
-        let Seats { slot, fixed } = &mut child.seats;
+        let Seats { slot, fixed, sanitizer } = &mut child.seats;
         slot.member = regions[slot.region].fork(slot.member, shared);
-        if let Some(fixed) = fixed {
-            fixed.member = regions[fixed.region].fork(fixed.member, []);
+        for seat in fixed.iter_mut().chain(sanitizer) {
+            seat.member = regions[seat.region].fork(seat.member, []);
         }
         self.forget_what_is_in_place();
         Some(spaces.insert(child))
@@ -404,9 +442,11 @@ impl Arena {
         unloaded.iter().for_each(reopen);
         shut_for[seats.slot.region] = None;
         seats.all().for_each(|seat| regions[seat.region].leave(seat.member));
-        let region = &mut regions[seats.slot.region];
-        if region.count() == 0 {
-            for range in LENT {
+        let everything = FIXED_END..u64::MAX;
+        let lent = LENT.map(|range| (seats.slot, range)).into_iter();
+        for (seat, range) in lent.chain(seats.sanitizer.map(|seat| (seat, everything))) {
+            let region = &mut regions[seat.region];
+            if region.count() == 0 {
                 region.real.parts(range.clone()).for_each(|(borrowed, _)| pages::unmap(borrowed));
                 region.real.forget(range);
             }

@@ -18,7 +18,7 @@ impl AddressSpace {
     pub fn borrow(&mut self, range: Range<u64>, insists: bool) {
         let is_whole = (range.start | range.end).is_multiple_of(CHUNK);
         let can_be_lent = LENT.iter().any(|it| it.start <= range.start && range.end <= it.end);
-        if !(can_be_lent && (is_whole || insists)) {
+        if !(can_be_lent && (is_whole || insists)) || self.seats.sanitizer.is_some() {
             return;
         }
         let range = range.start / CHUNK * CHUNK..range.end;

@@ -17,12 +17,14 @@ pub(crate) struct Marks {
     pub rings: Ranges,
     /// The program has reserved them, but they are not its own.
     pub overhang: Ranges,
+    /// AddressSanitizer has mapped them, and they get pages when they are first touched.
+    pub(super) on_demand: Ranges,
     /// The program has unmapped them from the heap, which lasts until that shrinks past them.
     pub(super) holes: Ranges,
 }
 
 impl Marks {
-    fn all(&mut self) -> [&mut Ranges; 7] {
+    fn all(&mut self) -> [&mut Ranges; 8] {
         [
             &mut self.runnable,
             &mut self.not_inherited,
@@ -31,6 +33,7 @@ impl Marks {
             &mut self.holes,
             &mut self.rings,
             &mut self.overhang,
+            &mut self.on_demand,
         ]
     }
 

@@ -12,6 +12,7 @@ mod mappings;
 mod marks;
 mod ranges;
 mod region;
+mod sanitizer;
 mod sharing;
 mod strings;
 mod usage;

@@ -3,7 +3,8 @@
 //!
 //! A program (the *guest*) runs natively in the simulator's own process (the *host*), on the
 //! simulator's thread. Guests own two ranges of addresses that the host never uses: everything
-//! below 2 GiB, for executables with a fixed address, and [`GUEST_RANGE`]. No Rust reference ever
+//! below 2 GiB, for executables with a fixed address, and [`GUEST_RANGE`], and under
+//! AddressSanitizer also [`SANITIZER_RANGES`]. No Rust reference ever
 //! points into those ranges, so nothing done to them can break Rust's rules. A guest with a wild
 //! pointer can still damage the host. That is a limit of the design, and the farm's sandbox is what
 //! contains it.
@@ -19,6 +20,14 @@ use std::ops::Range;
 
 /// The addresses of guests' memory, apart from executables with a fixed address.
 pub const GUEST_RANGE: Range<u64> = 0x100_0000_0000..0x5400_0000_0000;
+
+/// The further addresses that AddressSanitizer fixes: its shadow of those below 2 GiB, and the places
+/// that its versions have for their allocator. Linux puts nothing of the host's there.
+pub const SANITIZER_RANGES: [Range<u64>; 3] = [
+    0x7fff_7000..0x8fff_7000,
+    0x5000_0000_0000..0x5400_0010_0000,
+    0x6000_0000_0000..0x6400_0010_0000,
+];
 
 /// Executables with a fixed address must end below this, where the control block begins.
 pub const FIXED_END: u64 = 0x7fe0_0000;

@@ -3,7 +3,7 @@
 //! Each function checks that its range is the guests', which is why it is safe. Touching a page
 //! that is not mapped stops the process, but breaks none of Rust's rules.
 
-use super::{FIXED_END, GUEST_RANGE, PAGE};
+use super::{FIXED_END, GUEST_RANGE, PAGE, SANITIZER_RANGES};
 use std::fs::File;
 use std::io;
 use std::ops::Range;
@@ -50,7 +50,9 @@ impl Access {
 #[inline]
 fn checked(range: &Range<u64>) -> (*mut libc::c_void, usize) {
     let within = |bounds: Range<u64>| bounds.start <= range.start && range.end <= bounds.end;
-    assert!(range.start <= range.end && (within(GUEST_RANGE) || within(PAGE..FIXED_END)));
+    let is_guests =
+        within(GUEST_RANGE) || within(PAGE..FIXED_END) || SANITIZER_RANGES.into_iter().any(within);
+    assert!(range.start <= range.end && is_guests);
     (range.start as _, (range.end - range.start) as usize)
 }
 

@@ -110,6 +110,10 @@ impl Region {
         self.count
     }
 
+    pub fn has_any_of(&self, range: Range<u64>) -> bool {
+        self.real.parts(range).next().is_some()
+    }
+
     #[inline]
     fn is_contested(&self) -> bool {
         self.count > 1

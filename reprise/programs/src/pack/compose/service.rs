@@ -320,10 +320,8 @@ impl Service<'_, '_> {
                     mounts.insert(target, path.to_string_lossy().into());
                 }
                 Source::Bound(path) => {
-                    let reason = format!(
-                        "{} does not exist, so {target} is an ordinary directory",
-                        path.display()
-                    );
+                    let reason =
+                        format!("{} does not exist, so {target} starts empty", path.display());
                     self.project.review.note(&format!("services.{}.volumes", self.name), &reason);
                     plain.push(target);
                 }
