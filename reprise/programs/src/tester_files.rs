@@ -31,4 +31,8 @@ pub fn add_variables(environment: &mut BTreeMap<String, String>) {
             environment.insert(name.into(), value.into());
         }
     }
+    // LeakSanitizer needs `ptrace`. A run that insists on it is unsupported once it exits.
+    if !environment.values().any(|value| value.contains("detect_leaks=")) {
+        environment.entry("LSAN_OPTIONS".into()).or_default().insert_str(0, "detect_leaks=0:");
+    }
 }

@@ -26,6 +26,7 @@ mod redis;
 mod revisions;
 mod rewriting;
 mod roots;
+mod sanitizers;
 mod saved_data;
 mod service;
 mod steering;

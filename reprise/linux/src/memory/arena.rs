@@ -32,7 +32,9 @@ pub const CHUNK: u64 = 1 << 30;
 /// The addresses below and above the arena's own. A chunk of them goes to the first family of processes
 /// that asks. Allocators keep tags in bits 42 to 44, so the ranges differ in those.
 pub const LENT: [Range<u64>; 2] = [GUEST_RANGE.start..16 << 40, 80 << 40..GUEST_RANGE.end];
-pub const ALL_SLOTS: Range<u64> = LENT[0].end..LENT[0].end + SLOTS as u64 * SLOT_BYTES;
+/// AddressSanitizer's shadow reaches a little beyond the addresses that are lent.
+const FIRST_SLOT: u64 = LENT[0].end + SLOT_BYTES;
+pub const ALL_SLOTS: Range<u64> = FIRST_SLOT..FIRST_SLOT + SLOTS as u64 * SLOT_BYTES;
 /// After the slots, each region has this much room for its frames.
 const FRAME_BYTES: u64 = 16 << 30;
 const CODE_PARKING: u64 = LENT[1].start - SLOT_BYTES;
@@ -139,7 +141,7 @@ fn links_of(id: SpaceId) -> [usize; 2] {
 }
 
 fn slot_start(slot: usize) -> u64 {
-    LENT[0].end + slot as u64 * SLOT_BYTES
+    FIRST_SLOT + slot as u64 * SLOT_BYTES
 }
 
 /// How far a node's memory is moved up within its slot. Nodes that run the same program would

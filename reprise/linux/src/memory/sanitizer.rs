@@ -37,9 +37,10 @@ impl AddressSpace {
             return is_allocator.then_some(Ok(allocator.start));
         };
         (start >= low_shadow.start && !ALL_SLOTS.contains(&start)).then_some(())?;
-        // The end of its shadow stands for the host's addresses, and lies in the first slot.
-        let limit = if start < ALL_SLOTS.start { ALL_SLOTS.start } else { u64::MAX };
-        let range = start..start.saturating_add(length).min(limit);
+        let range = start..start.saturating_add(length);
+        if start < ALL_SLOTS.start && range.end > ALL_SLOTS.start {
+            return Some(Err(ENOMEM));
+        }
         self.unmap(range.clone());
         self.marks.on_demand.set(range.clone(), access != Access::None);
         let is_wanted_now = access != Access::None && length <= AT_ONCE_BYTES_MAX;

@@ -17,7 +17,7 @@ mod logs;
 mod panics;
 pub mod recovery;
 pub mod replies;
-mod sanitizers;
+pub mod sanitizers;
 pub mod service;
 pub mod steps;
 pub mod stops;

@@ -10,6 +10,20 @@ pub fn symptom(line: &str) -> Option<String> {
     })
 }
 
+/// Why a build cannot run, if these lines show a sanitizer that the simulator has no room for.
+pub fn refusal(evidence: &[String]) -> Option<String> {
+    let tools =
+        [("ThreadSanitizer", ["__tsan", "libtsan"]), ("MemorySanitizer", ["__msan", "libmsan"])];
+    let is_named = |sign: &str| evidence.iter().any(|line| line.contains(sign));
+    let (tool, _) = tools
+        .into_iter()
+        .find(|(tool, signs)| is_named(tool) || signs.iter().any(|sign| is_named(sign)))?;
+    Some(format!(
+        "a build with {tool} cannot run, since it needs the program at addresses that all machines \
+         would share; build without it, or with AddressSanitizer"
+    ))
+}
+
 /// UndefinedBehaviorSanitizer prints `FILE:LINE:COLUMN: runtime error: WHAT`. With no debug
 /// information for a check, its place is `<unknown>` or `(FILE+OFFSET)`.
 fn undefined_behaviour(line: &str) -> Option<String> {

@@ -238,7 +238,9 @@ fn check(outcome: Outcome) -> Result<(), PackError> {
         note(|trial| super::roles::check_trial(&loaded().description, trial)).transpose()?;
     }
     if let Some(violation) = outcome.violation.filter(is_bad_setup) {
-        return Err(PackError::TrialFailed(Box::new(violation)));
+        let refusal =
+            crate::checks::sanitizers::refusal(&violation.evidence).map(PackError::Invalid);
+        return Err(refusal.unwrap_or_else(|| PackError::TrialFailed(Box::new(violation))));
     }
     Ok(())
 }
