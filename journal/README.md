@@ -30,6 +30,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A shared folder lies on one node's disk](shared-folders.md)
 - [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
 - [AddressSanitizer in one address space](address-sanitizer.md)
+- [Explaining what the servers did](explaining-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
@@ -81,6 +82,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 - [Judging a change against its base](gate.md)
 - [Receipts: why a failing run does not count](receipts.md)
+- [The build of a commit](the-build-of-a-commit.md), which stands for it as a base
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)
 - [Do more machines find a bug sooner?](waiting-for-the-first-finding.md)

@@ -34,7 +34,9 @@ pub use machine::{
     SocketError, SocketId, SocketState, address_of, inode_on, split_inode,
 };
 pub use node::{ConnId, Event, Node, NodeId, TimerId};
-pub use scheduling::{AccessStall, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site};
+pub use scheduling::{
+    AccessStall, FunctionShape, IO_CALLS, Interest, Scheduling, StallSite, Visit, split_site,
+};
 pub use site::{BUGGIFY_MARK, Site, SiteKind, sites};
 pub use time::{Instant, ParseSpanError, Span, WallTime};
 

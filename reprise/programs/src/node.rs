@@ -85,6 +85,8 @@ pub struct Pending {
     pub visit: Vec<String>,
     /// The machine on which that is running.
     pub visited: Option<NodeId>,
+    /// The variables that the plan adds to the environment of every machine's program.
+    pub environment: BTreeMap<String, String>,
     /// Each machine's process while it lives, for a finding to describe.
     pub processes: BTreeMap<NodeId, Weak<RefCell<Process>>>,
 }
@@ -145,7 +147,8 @@ impl ProgramNode {
             return booted;
         }
         let preparation = booted.pending.borrow().lifecycles.preparation(node);
-        let command = booted.command(preparation.unwrap_or(machine), node, host);
+        let mut command = booted.command(preparation.unwrap_or(machine), node, host);
+        command.environment.extend(booted.pending.borrow().environment.clone());
         if preparation.is_some() {
             booted.start(host, &command);
             return booted;

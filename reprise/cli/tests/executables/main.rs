@@ -15,6 +15,7 @@ mod history_lines;
 mod known_bugs;
 mod kubernetes;
 mod lines;
+mod looser_checks;
 mod neighbours;
 mod operators;
 mod pace;

@@ -60,8 +60,11 @@ pub use shrink::{Shrunk, shrink};
 pub use signature::{FailureFeatures, ParseFeaturesError, Signature};
 pub use variations::Variations;
 pub use vary::vary;
-pub use verify::changed_check::changed_check;
+pub use verify::changed_check::{changed_check, changed_checks};
 pub use verify::deleted_check::deleted_check;
+pub use verify::same_conduct::has_same_conduct;
 pub use verify::unformatted;
-pub use verify::{Counterexample, OtherBug, Seeds, Source, Tally, Verdict, Verification, verify};
+pub use verify::{
+    Counterexample, OtherBug, Seeds, Source, Tally, Unswept, Verdict, Verification, verify,
+};
 pub use wording::Wording;

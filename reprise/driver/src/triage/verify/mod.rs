@@ -9,6 +9,7 @@
 //! - `comparison` runs them, and weighs the failures of the two builds.
 //! - `unreported` does the same for the failures that the plan leaves out.
 //! - `extended` then tries longer faults, other `aims`, recorded failures and fresh seeds on the new build.
+//! - `windows` says where the edit may have left a race that a `site_stall` showed.
 //! - `unchecked` notices if that build passes only because it checks less.
 
 mod aims;
@@ -20,8 +21,10 @@ mod extended;
 mod guards;
 mod population;
 mod queue;
+pub(super) mod same_conduct;
 mod unchecked;
 mod unreported;
+mod windows;
 
 pub(super) use aims::timed;
 pub use unchecked::unformatted;
@@ -56,6 +59,10 @@ pub struct Verification {
     pub unchecked_property: Option<String>,
     /// What differs in the source of that check, if only this keeps the verdict from being fixed.
     pub changed_check: Option<String>,
+    /// Whether the new build does just what the old did in the `catches`, if only this keeps it from being fixed.
+    pub has_same_conduct: bool,
+    /// The first few plans that showed the bug on the old build.
+    pub catches: Vec<Plan>,
     /// Whether an oracle was stopped before all the runs had been made.
     pub was_stopped: bool,
     /// The runs of the build that had the failure, if there was one to ask.
@@ -71,8 +78,8 @@ pub struct Verification {
     pub fails_in_the_same_runs: bool,
     /// How many variations with longer faults, added pauses or other aims the new build ran afterwards.
     pub stretched: usize,
-    /// At how many counts of calls the bug may now lie, if those were too many to try.
-    pub unswept: usize,
+    /// Why the places to which the edit may have moved the bug were not all tried, if they were not.
+    pub unswept: Option<Unswept>,
     /// How many whole seeds it ran after those, recorded failures included.
     pub seeds: usize,
     /// How many recorded failures it ran.
@@ -81,6 +88,13 @@ pub struct Verification {
     pub others: BTreeMap<FailureType, OtherBug>,
     /// The CPU time of all the runs.
     pub cpu: Duration,
+}
+
+impl Verification {
+    /// Whether the new build may pass only because its check is gone, or is looser.
+    pub fn doubts_the_check(&self) -> bool {
+        self.unchecked_property.is_some() || self.changed_check.is_some() || self.has_same_conduct
+    }
 }
 
 /// The conclusion of a verification.
@@ -94,6 +108,17 @@ pub enum Verdict {
     /// or may not be the same bug.
     #[default]
     Inconclusive,
+}
+
+/// Why a sweep was not made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Unswept {
+    /// The bug may now lie at so many counts of calls, which is too many.
+    Calls(usize),
+    /// It may now lie at too many sites.
+    Sites,
+    /// Stalls that the edit cannot evade seldom catch the old build.
+    SeldomCaught,
 }
 
 /// One build's results.
