@@ -31,6 +31,7 @@ pub use image::Image;
 pub use io::SDK_OUTPUTS;
 pub use io::mounts::Mount;
 pub use io::replies::Reply;
+pub use kernel::hooks::{AnswerHook, HookCall};
 pub use kernel::tester_calls::{PROBE_COMMAND, SDK_LIBRARY, STOP_FAULTS_COMMAND};
 pub use kernel::{User, interpreter_of, signal_number};
 pub use loader::{Dependencies, LoadError, dependencies, rewrite};

@@ -216,9 +216,10 @@ impl Protocol {
                 let now = io.host.now();
                 self.probe_links(io, Some((from, number)), now);
             }
-            Message::Ping { heat, missed, .. } => self.on_ping(io, from, heat, missed),
-            Message::Pong { heat, missed, .. } => {
-                self.health.lookout.report(from, missed, Some(heat))
+            Message::Ping { number, missed, .. } => self.on_ping(io, from, number, missed),
+            Message::Pong { number, missed, .. } => {
+                self.health.peers.trials.answered(from, number, io.host.now());
+                self.health.lookout.report(from, missed, Some(number))
             }
             Message::Registered { .. }
             | Message::Written { .. }
@@ -234,7 +235,7 @@ impl Protocol {
         io.send(borrower, answer);
     }
 
-    /// The gateway's oldest request has `waited` so long.
+    /// The gateway's oldest command has `waited` so long.
     pub(crate) fn tick(&mut self, io: &mut Io<'_>, waited: Span) {
         let now = io.host.now();
         self.ticks += 1;
@@ -267,7 +268,8 @@ impl Protocol {
         self.tick_reconfiguration(io, now);
         self.catch_up.wait_for_busy_source(&self.health, self.me.node, now);
         self.catch_up.tick(io, &self.store, self.membership.is_some(), now);
-        let is_due = now.since(self.beat_at) >= HEARTBEAT_AGE;
+        // The first tick comes at any time after the boot, and the first heartbeat a tick later.
+        let is_due = self.ticks == 2 || now.since(self.beat_at) >= HEARTBEAT_AGE;
         if is_due {
             self.beat_at = now;
         }
@@ -541,6 +543,7 @@ impl Protocol {
             busy_links: health.peers.busy_links,
             rates: health.capacity.rates(),
             copy_rate: self.membership.as_ref().map_or(self.catch_up.rate(now), |_| 0),
+            slows_writes: self.membership.as_ref().is_some_and(Membership::slows_writes),
             clocks: health.peers.clocks(now),
         }
     }

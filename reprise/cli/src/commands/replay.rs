@@ -8,7 +8,8 @@ use anyhow::{Context as _, Result, ensure};
 use console::style;
 use reprise_driver::explain::Names;
 use reprise_driver::runner::{Input, Run, Runner};
-use reprise_plan::{FailureKind, TraceHash};
+use reprise_driver::test::Saved;
+use reprise_plan::{FailureKind, Seed, TraceHash};
 use serde_json::json;
 use std::fs::File;
 use std::io::{BufWriter, Write};
@@ -37,6 +38,13 @@ fn parse_variable(text: &str) -> Result<(String, String), &'static str> {
 }
 
 pub fn run(cx: &Context, args: Args) -> Result<Answer> {
+    let path = PathBuf::from(&args.subject.subject);
+    if args.subject.subject.parse::<Seed>().is_err() && Saved::is_suite(&path) {
+        note("note: that holds many runs, so it is run as by `reprise test`, and none is shown");
+        let SubjectChoice { profile, build, .. } = args.subject;
+        let suite = super::test::Args { paths: vec![path], profile, build, ..Default::default() };
+        return super::test::run(cx, suite);
+    }
     let mut subject = args.subject.resolve(cx)?;
     subject.named.check_output("--trace", args.trace.as_deref())?;
     let mut runner = Runner::new(&subject.build);

@@ -51,6 +51,9 @@ pub struct Lease {
     /// As in its latest piece.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub short_runs_left: Option<Duration>,
+    /// As in its [`Search`](crate::api::Search).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Duration>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -104,6 +107,13 @@ pub enum JobKind {
     Run(String, Option<BuildId>),
     /// Make the comparison that has this job's campaign.
     Judge,
+    /// Complete a gate's goal.
+    Prepare,
+    /// Give a gate's verdict, which holds only while its [grouping input](super::Progress::grouping_input)
+    /// is this.
+    Conclude([u64; 4]),
+    /// Find the lines that some of the campaign's runs reach.
+    Cover,
 }
 
 /// A seed that had different traces on two machines.
@@ -157,6 +167,7 @@ impl Lease {
             left,
             has_failures,
             short_runs_left,
+            turn: None,
         }
     }
 
@@ -237,7 +248,15 @@ impl Job {
 
     /// Whether its campaign's results may depend on it.
     pub fn is_awaited(&self) -> bool {
-        !matches!(self.kind, JobKind::Diagram(_) | JobKind::Run(..))
+        !matches!(
+            self.kind,
+            JobKind::Diagram(_) | JobKind::Run(..) | JobKind::Conclude(_) | JobKind::Cover
+        )
+    }
+
+    /// Whether it can be done before its campaign's goal is complete.
+    pub fn is_preparation(&self) -> bool {
+        matches!(self.kind, JobKind::Prepare | JobKind::Run(..))
     }
 
     pub fn has_waited(&self, now: i64) -> bool {
