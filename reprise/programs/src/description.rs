@@ -35,6 +35,7 @@ pub struct Description {
     pub ready_made: Option<ReadyMade>,
     /// Where a story's requests go, if there are none of those.
     pub client_port: Option<u16>,
+    pub s3: Option<crate::s3::Service>,
     pub service: Option<crate::checks::service::Promise>,
     /// On how many nodes faults may destroy synced data.
     pub damaged_disks: usize,

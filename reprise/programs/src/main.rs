@@ -26,6 +26,7 @@ mod pack;
 mod readiness;
 mod roles;
 mod runbook;
+mod s3;
 mod system;
 mod tester_files;
 mod tmpfs;

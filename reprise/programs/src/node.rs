@@ -13,6 +13,7 @@ use crate::loaded::loaded;
 use crate::pack::fill_placeholders;
 use crate::roles::{self, Roles};
 use crate::runbook::{self, Guest};
+use crate::s3;
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
 use reprise_linux::{Cluster, Command, Process, Spawn, Stream, User};
@@ -78,6 +79,7 @@ pub struct Pending {
     pub requests: Requests,
     pub cluster: Rc<Cluster>,
     pub lifecycles: Lifecycles,
+    pub objects: Rc<RefCell<s3::Store>>,
     pub roles: Roles,
     pub stops: Stops,
     pub composer: Composer,
@@ -107,6 +109,8 @@ pub struct ProgramNode {
     node: NodeId,
     /// `None` once a client program has finished.
     process: Option<Rc<RefCell<Process>>>,
+    /// What the machine of the ready-made S3 has in its place.
+    s3: Option<s3::Server>,
     /// A final command that waits for its turn.
     waiting: Option<Command>,
     /// Whether it waits for other machines to get ready.
@@ -125,6 +129,7 @@ impl ProgramNode {
         let mut booted = ProgramNode {
             node,
             process: None,
+            s3: None,
             waiting: None,
             is_held_back: false,
             settings: settings.clone(),
@@ -138,6 +143,15 @@ impl ProgramNode {
             return booted;
         }
         let machine = &loaded().description.machines[node.index()];
+        if let Some(service) = &loaded().description.s3
+            && machine.programs[0] == s3::PROGRAM
+        {
+            let is_restart = booted.pending.borrow_mut().lifecycles.power_on(node);
+            return ProgramNode {
+                s3: Some(s3::Server::start(service, is_restart, host)),
+                ..booted
+            };
+        }
         if machine.after.iter().any(|it| booted.pending.borrow().unready.contains(it)) {
             host.set_timer(TimerId(0), finally::POLL_EVERY);
             return ProgramNode { is_held_back: true, ..booted };
@@ -248,6 +262,7 @@ impl ProgramNode {
         let mut tool = ProgramNode {
             node: errand.node,
             process: None,
+            s3: None,
             waiting: None,
             is_held_back: false,
             settings: settings.clone(),
@@ -491,6 +506,9 @@ impl Node for ProgramNode {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
+        if self.s3.is_some() {
+            return host.exit(format_args!("terminated"));
+        }
         let has_steps = !loaded().description.machines[self.node.index()].before_stop.is_empty();
         let is_program =
             self.is_the_node() && self.pending.borrow().lifecycles.preparation(self.node).is_none();
@@ -506,6 +524,10 @@ impl Node for ProgramNode {
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
+        if let Some(server) = &mut self.s3 {
+            let objects = self.pending.borrow().objects.clone();
+            return server.socket_ready(host, socket, &objects);
+        }
         self.with_process(host, |process, host| process.socket_ready(host, socket));
     }
 }

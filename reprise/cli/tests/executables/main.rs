@@ -29,6 +29,7 @@ mod redis;
 mod revisions;
 mod rewriting;
 mod roots;
+mod s3;
 mod sanitizers;
 mod saved_data;
 mod service;

@@ -225,7 +225,9 @@ fn read_response(heard: Heard<'_>) -> Result<Option<Response>, Malformed> {
     let body = match (status, header("transfer-encoding"), header("content-length")) {
         (..200, ..) => return read_response(Heard { bytes: rest, ..heard }),
         (204 | 304, ..) => Some(Vec::new()),
-        (_, Some(_), _) => read_chunks(rest)?,
+        (_, Some(_), _) => {
+            crate::wire::chunks::read(rest).or(Err(Malformed))?.map(|(body, _)| body)
+        }
         (_, None, Some(length)) => {
             rest.get(..length.parse().map_err(|_| Malformed)?).map(Vec::from)
         }
@@ -236,30 +238,12 @@ fn read_response(heard: Heard<'_>) -> Result<Option<Response>, Malformed> {
     Ok(body.map(|body| Response { status, location: header("location"), body, may_be_cut }))
 }
 
-fn read_chunks(mut bytes: &[u8]) -> Result<Option<Vec<u8>>, Malformed> {
-    let mut body = Vec::new();
-    while let httparse::Status::Complete((start, length)) =
-        httparse::parse_chunk_size(bytes).map_err(|_| Malformed)?
-    {
-        if length == 0 {
-            return Ok(Some(body));
-        }
-        let Some((chunk, [_, _, rest @ ..])) = bytes[start..].split_at_checked(length as usize)
-        else {
-            break;
-        };
-        body.extend_from_slice(chunk);
-        bytes = rest;
-    }
-    Ok(None)
-}
-
 #[test]
 fn a_response_is_read_only_once_it_is_whole() {
     let read = |bytes, is_closed| read_response(Heard { bytes, follows_login: true, is_closed });
     for whole in [
         &b"HTTP/1.1 200 OK\r\nContent-Length: 3\r\n\r\nabc"[..],
-        b"HTTP/1.1 103 Early\r\n\r\nHTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n2\r\nbc\r\n0\r\n",
+        b"HTTP/1.1 103 Early\r\n\r\nHTTP/1.1 200 OK\r\ntransfer-encoding: chunked\r\n\r\n1\r\na\r\n2\r\nbc\r\n0\r\n\r\n",
     ] {
         assert_eq!(read(whole, false), Ok(Some(Response { status: 200, location: None, body: b"abc".into(), may_be_cut: false })));
         (0..whole.len()).for_each(|end| assert_eq!(read(&whole[..end], true), Ok(None), "{end}"));

@@ -45,6 +45,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     };
     super::test_commands::spare_their_services(&mut file, &mut contents.roots);
     let count = |groups: &[Group]| groups.iter().map(|it| usize::from(it.count)).sum::<usize>();
+    super::s3::add_machine(&mut file)?;
     file.spared = file.node.extract_if(.., |group| !group.faults).collect();
     let nodes = count(&file.node);
     let clients = count(&file.spared) + count(&file.client) + count(&file.finally);
@@ -85,6 +86,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         let machine = machine(group, id, versions, &mut contents);
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
+    super::s3::tell_machines(&file, &mut machines);
     machines[nodes..][..count(&file.spared)].iter_mut().for_each(|it| it.is_spared = true);
     for (group, id) in file.machines() {
         let after = awaited_machines(&group.after, &machines);
@@ -92,7 +94,10 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
     }
     let network = network::describe(&file, &machines, subnet, &contents.addresses)?;
     let mut for_each_node = |command: &Group| {
-        (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut contents)).collect()
+        let each = (0..nodes as u8).map(|id| machine(command, NodeId(id), versions, &mut contents));
+        let mut commands = each.collect::<Result<Vec<_>, _>>()?;
+        super::s3::tell_machines(&file, &mut commands);
+        Ok(commands)
     };
     let runbook = file
         .operator
@@ -167,6 +172,7 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         folders,
         test_commands,
         ready_made,
+        s3: file.s3,
         service: file.service,
         damaged_disks: file.damaged_disks,
         may_not_reach: file.may_not_reach,

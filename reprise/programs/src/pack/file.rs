@@ -46,6 +46,7 @@ pub struct SystemFile {
     pub redis: Option<RedisClients>,
     pub http: Option<Box<HttpClients>>,
     pub sql: Option<SqlClients>,
+    pub s3: Option<crate::s3::Service>,
     pub service: Option<crate::checks::service::Promise>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]

@@ -124,6 +124,7 @@ fn program(
     let mut programs = Vec::new();
     for name in [program.clone()].into_iter().chain(group.upgrades.iter().map(fill)) {
         programs.push(match root {
+            _ if name == crate::s3::PROGRAM => name,
             COMMON => roots.common.add_program(&name)?,
             _ => find_in_root(roots, root, &name, &directory, &environment["PATH"])?,
         });

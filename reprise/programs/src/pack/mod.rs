@@ -19,6 +19,7 @@ mod placeholders;
 mod rewritings;
 mod roles;
 mod roots;
+mod s3;
 mod sparse;
 pub mod suggestions;
 mod survey;

@@ -144,6 +144,7 @@ impl System for Programs {
         let readiness = Readiness::new(setup, composer.is_setting_up());
         let visit = setup.workload.visit.as_ref().map(|it| it.command.clone()).unwrap_or_default();
         let Network { subnet, addresses, names, balancers } = &description.network;
+        let buckets = description.s3.as_ref().map_or(&[][..], |service| &service.buckets);
         Ok(Programs {
             pending: Rc::new(
                 Pending {
@@ -151,6 +152,7 @@ impl System for Programs {
                     unready: readiness.awaited_machines(),
                     composer,
                     visit,
+                    objects: Rc::new(crate::s3::Store::with_buckets(buckets).into()),
                     cluster: Rc::new(Cluster::new(*subnet, addresses, names, balancers)),
                     environment: setup.workload.environment.clone(),
                     ..Pending::default()

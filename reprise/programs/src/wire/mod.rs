@@ -3,6 +3,7 @@
 //! A connection's first bytes tell whether it speaks `http1` or `http2`, which includes gRPC. Each write then
 //! becomes a line that names its call. Of any other protocol, each write is described by itself.
 
+pub mod chunks;
 mod http1;
 mod http2;
 mod protobuf;
