@@ -5,7 +5,7 @@ use crate::campaign_choice::{campaign_name, find_local};
 use crate::commits::UneditedTree;
 use crate::farm::{self, ALL_CORES, Farm, FarmChoice, Follower, FollowerRole, SourceChoice};
 use crate::gate::{self, Base};
-use crate::ignored::{add_declared_bugs, ignored_findings};
+use crate::ignored::{add_declared_bugs, expect_declared_bugs, ignored_findings};
 use crate::jobs::{Jobs, interrupted};
 use crate::lines::{self, Changes, Lines};
 use crate::precedent_choice::PrecedentChoice;
@@ -459,7 +459,12 @@ fn add_known_bugs(
     to_ignore: Vec<StoredFinding>,
 ) -> Result<Duration> {
     let before = reprise_campaign::total_cpu();
-    add_declared_bugs(goal, build, args.jobs)?;
+    // A comparison of two builds needs every receipt, and named seeds have no budget to save.
+    if args.base.is_some() || !args.ignore.is_empty() || args.seeds.is_some() {
+        add_declared_bugs(goal, build, args.jobs)?;
+    } else {
+        expect_declared_bugs(goal, build, args.jobs)?;
+    }
     goal.ignore_too(ignored_findings(cx, &to_ignore, build, args.jobs)?);
     let named = to_ignore.into_iter().map(|stored| stored.finding.id);
     goal.waived = named.filter(|id| goal.demands_recheck(id)).collect();
