@@ -29,6 +29,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Running servers as installed](running-as-installed.md)
 - [A shared folder lies on one node's disk](shared-folders.md)
 - [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
+- [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
 - [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
 - [Explaining what the servers did](explaining-executables.md)

@@ -297,7 +297,7 @@ impl ProgramNode {
         let status = role.status.as_ref().expect("only such a role has a timer");
         let address = Some(self.pending.borrow().cluster.address_of(node));
         let words =
-            Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, address, &[])));
+            Vec::from_iter(status.iter().map(|text| fill_placeholders(text, node, address, &[])));
         let spawn = Spawn { tag: STATUS, output: Some(Stream::Captured) };
         self.run_beside(host, &words[0], &words[1..], spawn);
     }
@@ -446,8 +446,9 @@ impl ProgramNode {
     fn command(&self, described: &Machine, on: NodeId, host: &mut dyn Host) -> Command {
         let installed = host.machine().expect("the simulator offers machines");
         let (version, mut settings) = (installed.version(), self.settings.clone());
-        settings
-            .extend(loaded().node_settings.iter().map(|&it| (it.into(), installed.setting(it))));
+        settings.extend(
+            loaded().node_settings.iter().map(|&name| (name.into(), installed.setting(name))),
+        );
         let fill = |text: &String| {
             self.with_address(&reprise::fill_in_settings(text, &settings), described)
         };
@@ -455,10 +456,10 @@ impl ProgramNode {
         Command {
             program: described.programs[usize::from(version)].clone(),
             arguments: described.arguments.iter().map(fill).collect(),
-            environment: environment.map(|(name, it)| (name.clone(), fill(it))).collect(),
+            environment: environment.map(|(name, value)| (name.clone(), fill(value))).collect(),
             directory: described.directory.clone(),
             hostname: (loaded().description.machines.get(on.index()))
-                .map_or(on.to_string(), |it| it.hostname.clone()),
+                .map_or(on.to_string(), |machine| machine.hostname.clone()),
             root: described.root,
             user: User { id: described.user[0], group: described.user[1] },
             mounts: folders::mounts(described, on, settings[folders::KEEPER]),

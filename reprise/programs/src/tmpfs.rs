@@ -7,7 +7,7 @@ use std::path::Path;
 /// After a power loss, its `scratch` directories are emptied too.
 pub fn empty_all(machine: &Machine, disk: &dyn FileTree, is_new: bool) -> Result<(), PathError> {
     let all = machine.tmpfs.iter().chain(machine.scratch.iter().filter(|_| is_new));
-    let mut used = all.filter(|it| disk.peek(it).is_some());
+    let mut used = all.filter(|path| disk.peek(path).is_some());
     used.try_for_each(|directory| empty(machine, disk, directory.trim_end_matches('/')))
 }
 

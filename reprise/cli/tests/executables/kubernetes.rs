@@ -44,6 +44,8 @@ fn what_cannot_be_honoured_is_refused_with_its_place() {
         ("c2VjcmV0", "secret!", "write password in Base64"),
         ("port: http } }", "port: https } }", "has no port \"https\""),
         ("args:", "arguments:", "StatefulSet/db.server.arguments"),
+        ("replicas: 2", "replica: 2", "StatefulSet/db.replica cannot be honoured"),
+        ("clusterIP:", "clusterIp:", ".clusterIp cannot be honoured"),
         ("replicas: 2", "replicas: many", "write a small whole number"),
         ("kind: client", "kind: server", "unknown variant"),
     ] {

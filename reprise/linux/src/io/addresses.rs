@@ -171,8 +171,8 @@ impl Kernel {
     }
 
     pub(super) fn route(&mut self, id: ObjectId, mut to: SocketAddr) -> Result<Route> {
-        let own = self.socket_at(id).local_ip().map(|it| it.ip());
-        let own = own.filter(|&it| !it.is_unspecified() && !self.is_group(it));
+        let own = self.socket_at(id).local_ip().map(|address| address.ip());
+        let own = own.filter(|&address| !address.is_unspecified() && !self.is_group(address));
         let socket = self.socket_at(id);
         if to.is_ipv4() && (socket.is_ipv6_only() || own.is_some_and(|it| it.is_ipv6())) {
             return Err(ENETUNREACH);

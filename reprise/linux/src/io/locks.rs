@@ -49,8 +49,8 @@ impl Io {
 
     /// Drops a process's locks on one file, or on all.
     pub fn drop_process_locks(&mut self, process: ProcessId, inode: Option<u64>) {
-        self.locks().retain(|it| {
-            it.owner != Owner::Process(process) || inode.is_some_and(|inode| inode != it.inode)
+        self.locks().retain(|lock| {
+            lock.owner != Owner::Process(process) || inode.is_some_and(|inode| inode != lock.inode)
         });
     }
 }
@@ -160,7 +160,7 @@ impl Kernel {
             .io
             .locks()
             .iter()
-            .any(|it| it.owner == lock.owner && it.is_exclusive != is_exclusive)
+            .any(|held| held.owner == lock.owner && held.is_exclusive != is_exclusive)
         {
             self.change_lock(Lock { bytes: lock.bytes.clone(), ..lock }, false, false)?;
         }

@@ -82,7 +82,7 @@ impl Running<'_> {
             self.write_sized(pointer, length, &[])?;
             return Ok(message
                 .filter(|_| flags & libc::MSG_TRUNC != 0)
-                .map_or(count, |it| it as u64));
+                .map_or(count, |place| place as u64));
         };
         let family = self.socket_at(id).family;
         let from = if family == AF_NETLINK { Address::Netlink(0) } else { Address::Ip(from) };
@@ -126,8 +126,8 @@ impl Running<'_> {
     pub fn recvmmsg(&mut self, descriptor: i32, array: u64, count: u32, flags: i32) -> Answer {
         let waits = self.io.objects[self.socket_of(descriptor)?].flags & O_NONBLOCK == 0;
         let wants_all = waits && flags & (libc::MSG_WAITFORONE | libc::MSG_DONTWAIT) == 0;
-        let received = self.many_messages(array, count, |it, header, more| {
-            it.recvmsg(descriptor, header, flags | more)
+        let received = self.many_messages(array, count, |running, header, more| {
+            running.recvmsg(descriptor, header, flags | more)
         })?;
         if wants_all && received < count.into() {
             unsupported("a wait for several messages")

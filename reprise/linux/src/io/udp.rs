@@ -53,8 +53,9 @@ impl Envelope {
         };
         let (&[a, b, c, d], payload) = rest.split_first_chunk()?;
         let from = (sender, u16::from_be_bytes([a, b])).into();
-        let group =
-            group.filter(|it: &IpAddr| !it.is_unspecified()).map(|it| (it, Interface::Ethernet));
+        let group = group
+            .filter(|group: &IpAddr| !group.is_unspecified())
+            .map(|group| (group, Interface::Ethernet));
         Some((Envelope { from, to: None, group, ttl }, u16::from_be_bytes([c, d]), payload))
     }
 }
@@ -143,7 +144,8 @@ impl Kernel {
     /// The socket that gets what comes from one address to any of some others.
     fn receiver(&self, from: SocketAddr, to: &[SocketAddr]) -> Option<ObjectId> {
         let takers = self.bound_sockets().filter(|(_, socket)| {
-            self.takes_datagrams_from(socket, from) && to.iter().any(|&it| socket.is_at(it))
+            self.takes_datagrams_from(socket, from)
+                && to.iter().any(|&address| socket.is_at(address))
         });
         takers.min_by_key(|it| std::cmp::Reverse(it.1.precedence())).map(|it| it.0)
     }

@@ -71,16 +71,16 @@ impl Kernel {
     /// An accepted socket reports its listener's name, but does not have it.
     fn named_socket(&self, is_it: impl Fn(&Socket) -> bool) -> Option<ObjectId> {
         let mut objects = self.io.objects.iter();
-        objects
-            .find(|(_, it)| it.socket.as_deref().is_some_and(|it| !it.is_accepted && is_it(it)))
-            .map(|it| it.0)
+        let is_named = |socket: &Socket| !socket.is_accepted && is_it(socket);
+        objects.find(|(_, object)| object.socket.as_deref().is_some_and(is_named)).map(|(id, _)| id)
     }
 
     /// Each style of socket has abstract names of its own.
     fn abstract_socket(&mut self, asker: ObjectId, name: &str) -> Option<ObjectId> {
         let style = self.socket_at(asker).style;
-        self.named_socket(|it| {
-            it.style == style && matches!(&it.local, Some(Address::Unix(own)) if own == name)
+        self.named_socket(|socket| {
+            socket.style == style
+                && matches!(&socket.local, Some(Address::Unix(own)) if own == name)
         })
     }
 
@@ -125,7 +125,9 @@ impl Running<'_> {
             self.abstract_socket(id, name)
         } else {
             match self.socket_file(name)? {
-                (inode, _) if let Some(own) = self.named_socket(|it| it.file == Some(inode)) => {
+                (inode, _)
+                    if let Some(own) = self.named_socket(|socket| socket.file == Some(inode)) =>
+                {
                     Some(own)
                 }
                 (_, Some(common)) => return self.connect_to_other_machine(id, common),

@@ -340,8 +340,9 @@ impl Arena {
     /// Adds chunks to a slot's region, unless another slot has any. Says whether so.
     pub(super) fn lend(&self, Seat { region: slot, .. }: Seat, chunks: &[u64]) -> bool {
         let regions = &mut self.state().regions;
-        let holder =
-            |&chunk: &u64| regions.iter().position(|it| it.has_any_of(chunk..chunk + CHUNK));
+        let holder = |&chunk: &u64| {
+            regions.iter().position(|region| region.has_any_of(chunk..chunk + CHUNK))
+        };
         let is_free = chunks.iter().filter_map(holder).all(|it| it == slot);
         for &at in chunks {
             if is_free && regions[slot].real.at(at).is_none() {

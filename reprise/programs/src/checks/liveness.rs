@@ -81,7 +81,7 @@ fn clients() -> impl Iterator<Item = NodeId> {
     let description = &loaded().description;
     (description.nodes..description.machines.len() as u8)
         .map(NodeId)
-        .filter(|&it| super::exits::is_client(it) && !finally::is_command(it))
+        .filter(|&node| super::exits::is_client(node) && !finally::is_command(node))
 }
 
 impl Liveness {

@@ -19,8 +19,9 @@ const SPARING_LABELS: [&str; 2] =
 pub type Fields = Map<String, Value>;
 
 pub fn is_yaml(path: &Path) -> bool {
-    path.extension()
-        .is_some_and(|it| it.eq_ignore_ascii_case("yaml") || it.eq_ignore_ascii_case("yml"))
+    path.extension().is_some_and(|ending| {
+        ending.eq_ignore_ascii_case("yaml") || ending.eq_ignore_ascii_case("yml")
+    })
 }
 
 pub fn parse(text: &str) -> Result<Vec<Value>, String> {
@@ -70,7 +71,7 @@ pub fn machine(mut table: Fields, kind: Kind) -> Result<(Kind, Group), String> {
 
 /// Braces in these formats are the programs' own, unless they name a setting.
 pub fn add_machine(system: &mut SystemFile, kind: Kind, group: Group) {
-    let words = placeholders::words_in(&group).filter(|it| !system.settings.contains_key(*it));
+    let words = placeholders::words_in(&group).filter(|word| !system.settings.contains_key(*word));
     system.not_placeholders.extend(words.map(String::from));
     match kind {
         Kind::Node => system.node.push(group),
@@ -163,8 +164,9 @@ impl Review {
     }
 
     fn archive_with(&self, image: &str, retag: &str) -> Result<String, String> {
-        let holds_it =
-            |(_, it): &&(_, Result<Archive, _>)| it.as_ref().is_ok_and(|it| it.has(image));
+        let holds_it = |(_, read): &&(_, Result<Archive, _>)| {
+            read.as_ref().is_ok_and(|archive| archive.has(image))
+        };
         let describe = |(path, archive): &(PathBuf, Result<Archive, PackError>)| match archive {
             Ok(archive) => format!("\n    {} has: {}", path.display(), archive.names().join(", ")),
             Err(error) => format!("\n    {error}"),
@@ -198,10 +200,11 @@ impl Review {
 
 fn archives(base: &Path) -> Vec<(PathBuf, Result<Archive, PackError>)> {
     let folders = [base.join("images"), base.into()];
-    let found = folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|it| it.path());
+    let found =
+        folders.iter().flat_map(std::fs::read_dir).flatten().flatten().map(|entry| entry.path());
     let mut paths = Vec::from_iter(found.filter(|path| {
         path.join("oci-layout").exists()
-            || ARCHIVE_ENDINGS.iter().any(|it| path.to_string_lossy().ends_with(it))
+            || ARCHIVE_ENDINGS.iter().any(|ending| path.to_string_lossy().ends_with(ending))
     }));
     paths.sort();
     paths.into_iter().map(|path| (path.clone(), Archive::open(&path))).collect()

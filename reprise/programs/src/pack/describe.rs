@@ -87,7 +87,9 @@ pub fn describe(mut file: SystemFile, base: &Path) -> Result<(Description, Conte
         machines.push(machine.map_err(|error| PackError::Machine(id, Box::new(error)))?);
     }
     super::s3::tell_machines(&file, &mut machines);
-    machines[nodes..][..count(&file.spared)].iter_mut().for_each(|it| it.is_spared = true);
+    machines[nodes..][..count(&file.spared)]
+        .iter_mut()
+        .for_each(|machine| machine.is_spared = true);
     for (group, id) in file.machines() {
         let after = awaited_machines(&group.after, &machines);
         machines[id.index()].after = after.map_err(|error| PackError::Machine(id, error.into()))?;

@@ -58,7 +58,7 @@ impl View {
             let (place, source) = (place_of(given)?, fill(source));
             if place == "/"
                 || source.is_empty()
-                || ["/dev/", "/proc/"].iter().any(|it| place.starts_with(it))
+                || ["/dev/", "/proc/"].iter().any(|start| place.starts_with(start))
             {
                 return Err(PackError::Invalid(format!("`{source}` cannot be shared at {place}")));
             }

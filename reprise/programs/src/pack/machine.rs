@@ -41,7 +41,10 @@ pub fn machine(
     versions: usize,
     contents: &mut Contents,
 ) -> Result<Machine, PackError> {
-    if group.lifecycle().any(|it| !it.is_plain_command() || it.lifecycle().next().is_some()) {
+    if group
+        .lifecycle()
+        .any(|command| !command.is_plain_command() || command.lifecycle().next().is_some())
+    {
         return Err(PackError::invalid(
             "a command around a start or a stop takes only `program`, `args`, `env`, `directory` and `user`",
         ));
@@ -49,7 +52,7 @@ pub fn machine(
         .after_start
         .iter()
         .chain(&group.before_stop)
-        .any(|it| it.image.is_some() || it.root.is_some())
+        .any(|command| command.image.is_some() || command.root.is_some())
     {
         return Err(PackError::invalid(
             "only `before_start` can have a `root` or an `image` of its own",

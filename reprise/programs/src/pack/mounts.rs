@@ -34,7 +34,7 @@ impl Mounts {
     pub fn of(group: &Group, fill: impl Fn(&String) -> String) -> Option<Mounts> {
         // The kernel keeps a shared folder from being changed.
         let mut read_only =
-            group.read_only.iter().filter(|it| !group.shared.contains_key(*it)).peekable();
+            group.read_only.iter().filter(|name| !group.shared.contains_key(*name)).peekable();
         let has_files = !group.mounts.is_empty() || !group.given_files.is_empty();
         if !has_files && group.tmpfs.is_empty() && read_only.peek().is_none() {
             return None;
@@ -43,14 +43,17 @@ impl Mounts {
         let volumes = group.volumes.iter().filter(|it| it.starts_with('/'));
         let given = (volumes.map(|it| (it, Contents::OfRoot)))
             .chain(group.tmpfs.iter().map(|it| (it, Contents::Empty)))
-            .chain(group.mounts.iter().map(|(it, path)| (it, Contents::Copied(fill(path)))))
+            .chain(group.mounts.iter().map(|(name, path)| (name, Contents::Copied(fill(path)))))
             .chain(
-                group.given_files.iter().map(|(it, bytes)| (it, Contents::Given(bytes.clone()))),
+                group
+                    .given_files
+                    .iter()
+                    .map(|(name, bytes)| (name, Contents::Given(bytes.clone()))),
             );
         let mut mounts = BTreeMap::from_iter(
             given.map(|(it, contents)| (place(it), Mount { contents, is_read_only: false })),
         );
-        read_only.for_each(|it| mounts.entry(place(it)).or_default().is_read_only = true);
+        read_only.for_each(|name| mounts.entry(place(name)).or_default().is_read_only = true);
         Some(Mounts(mounts))
     }
 

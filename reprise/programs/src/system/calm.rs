@@ -90,7 +90,9 @@ impl Programs {
     pub(super) fn time_for_computations(&mut self, world: &dyn Inspector) -> Option<Span> {
         let description = &loaded().description;
         if description.ready_made.is_some()
-            || description.machines[description.nodes.into()..].iter().any(|it| !it.is_spared)
+            || description.machines[description.nodes.into()..]
+                .iter()
+                .any(|machine| !machine.is_spared)
             || !self.history.history().calls().is_empty()
         {
             self.computations.excuse_idle_threads();

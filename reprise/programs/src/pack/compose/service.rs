@@ -27,7 +27,7 @@ fn is_among(key: &str, keys: &str) -> bool {
 fn is_on(service: &Value, project: &Project<'_>) -> bool {
     let mut active = project.variables.get("COMPOSE_PROFILES").unwrap_or_default().split(',');
     let profiles = items(&service["profiles"]);
-    profiles.is_empty() || active.any(|on| on == "*" || profiles.iter().any(|it| it == on.trim()))
+    profiles.is_empty() || active.any(|on| on == "*" || profiles.iter().any(|own| own == on.trim()))
 }
 
 pub struct Service<'a, 'b> {
@@ -123,7 +123,7 @@ impl Service<'_, '_> {
                 self.hosts.extend(renamed.map(|(service, alias)| (alias.into(), service.into())));
             }
             "volumes_from" => {
-                texts(value)?.iter().try_for_each(|it| self.take_volumes_of(it, place))?
+                texts(value)?.iter().try_for_each(|other| self.take_volumes_of(other, place))?
             }
             "container_name" => self.aliases.push(text(value)?),
             "environment" => {
@@ -364,8 +364,8 @@ impl Service<'_, '_> {
     fn is_awaited(&self, condition: &str) -> bool {
         let mut services =
             self.project.top["services"].as_object().into_iter().flat_map(Fields::values);
-        services.any(|it| {
-            is_on(it, self.project) && it["depends_on"][self.name]["condition"] == condition
+        services.any(|other| {
+            is_on(other, self.project) && other["depends_on"][self.name]["condition"] == condition
         })
     }
 

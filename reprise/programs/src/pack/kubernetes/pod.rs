@@ -13,6 +13,11 @@ const WITHOUT_EFFECT: &str = "affinity automountServiceAccountToken dnsPolicy en
     serviceAccount serviceAccountName tolerations topologySpreadConstraints";
 const READ: &str = "containers hostAliases hostname initContainers restartPolicy securityContext subdomain \
     terminationGracePeriodSeconds volumes";
+/// Those of a workload's own `spec`. The ones that are not read say how it is changed or cleared away.
+const OF_WORKLOADS: &str = "backoffLimit completions minReadySeconds ordinals parallelism \
+    persistentVolumeClaimRetentionPolicy podManagementPolicy progressDeadlineSeconds replicas \
+    revisionHistoryLimit selector serviceName strategy template ttlSecondsAfterFinished \
+    updateStrategy volumeClaimTemplates";
 const DEFAULT_GRACE_SECONDS: u64 = 30;
 
 pub struct Pod<'a> {
@@ -39,6 +44,9 @@ impl<'a> Pod<'a> {
         review: &mut Review,
     ) -> Result<Vec<Pod<'a>>, String> {
         let (kind, spec) = (word(&workload["kind"]), &workload["spec"]);
+        if kind != "Pod" {
+            refuse_unknown(spec, &[OF_WORKLOADS], &place_of(workload), review)?;
+        }
         let number = |given: &Value, default: u8| match given {
             Value::Null => Ok(default),
             _ => {
@@ -77,15 +85,7 @@ impl<'a> Pod<'a> {
             _ => (&workload["spec"]["template"], format!("{}-{ordinal}", name_of(workload))),
         };
         let (spec, metadata) = (&template["spec"], &template["metadata"]);
-        for (key, value) in fields(spec)? {
-            let is_known = [WITHOUT_EFFECT, READ]
-                .iter()
-                .flat_map(|keys| keys.split(' '))
-                .any(|known| known == key);
-            if !is_known && value != false {
-                review.refuse(&format!("{place}.{key}"), "the simulator has nothing like it");
-            }
-        }
+        refuse_unknown(spec, &[WITHOUT_EFFECT, READ], &place, review)?;
         let mut labels = fields(&metadata["labels"])?;
         if kind == "StatefulSet" {
             labels.insert("statefulset.kubernetes.io/pod-name".into(), name.as_str().into());
@@ -152,6 +152,22 @@ impl<'a> Pod<'a> {
         );
         Ok(Pod { kind, group, namespace, labels, subdomain, ports: items(&main["ports"]), grace })
     }
+}
+
+/// Refuses each field that is in none of these lists, unless it is switched off.
+pub fn refuse_unknown(
+    spec: &Value,
+    lists: &[&str],
+    place: &str,
+    review: &mut Review,
+) -> Result<(), String> {
+    for (key, value) in fields(spec)? {
+        let is_known = lists.iter().flat_map(|keys| keys.split(' ')).any(|known| known == key);
+        if !is_known && value != false {
+            review.refuse(&format!("{place}.{key}"), "the simulator has nothing like it");
+        }
+    }
+    Ok(())
 }
 
 fn host_aliases(given: &Value) -> Result<Fields, String> {

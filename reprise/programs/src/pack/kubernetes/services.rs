@@ -1,11 +1,19 @@
 //! Services: the names of pods, and addresses that lead to any of several.
 
 use super::container::port;
-use super::pod::Pod;
+use super::pod::{Pod, refuse_unknown};
 use super::{Objects, name_of, namespace_of, place_of};
 use crate::pack::deployment::{Review, fields, items};
 use crate::pack::file::Balanced;
 use serde_json::Value;
+
+const READ: &str =
+    "clusterIP ports publishNotReadyAddresses selector sessionAffinity sessionAffinityConfig";
+/// These concern the world outside, or the nodes of the cluster.
+const WITHOUT_EFFECT: &str = "allocateLoadBalancerNodePorts clusterIPs externalIPs externalName \
+    externalTrafficPolicy healthCheckNodePort internalTrafficPolicy ipFamilies ipFamilyPolicy \
+    loadBalancerClass loadBalancerIP loadBalancerSourceRanges \
+    trafficDistribution type";
 
 /// All the ways of writing a name in a namespace, with the full one first.
 fn spellings(name: &str, namespace: &str) -> Vec<String> {
@@ -35,6 +43,7 @@ pub fn read(
     } else if spec["sessionAffinity"] == "ClientIP" {
         review.do_without(&format!("{place}.sessionAffinity"), "each connection goes to any pod");
     }
+    refuse_unknown(spec, &[READ, WITHOUT_EFFECT], &place, review)?;
     let selected = pods.iter_mut().filter(|pod| {
         pod.namespace == namespace
             && selector.iter().all(|(key, value)| pod.labels.get(key) == Some(value))
@@ -49,6 +58,10 @@ pub fn read(
             }
         }
         return Ok(None);
+    }
+    if spec["publishNotReadyAddresses"] == true {
+        let place = format!("{place}.publishNotReadyAddresses");
+        review.do_without(&place, "its address leads only to pods that are ready");
     }
     let selected = Vec::from_iter(selected);
     let mut balanced = Balanced { names: spellings(name, namespace), ports: Default::default() };
