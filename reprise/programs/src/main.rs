@@ -7,6 +7,7 @@
 //! - `pack` reads the TOML file into a `description`, and `bundle` stores and finds that.
 //! - `system` runs the description, with a `node` for each process, and no faults until `readiness`.
 //! - `checks` check what the programs print and how they end, and `clients` has ready-made clients.
+//! - `lifecycle` runs the commands around a program, `folders` shares files, and `s3` serves objects.
 //! - `hooks` acts on the `buggify!` and the like in the programs.
 //! - `finally` has the commands that give their own verdicts at the end.
 //! - `roles` finds the leader, and `composer` schedules the commands of an Antithesis test template.
