@@ -91,6 +91,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Precedents and abstract states](precedents-and-states.md)
+- [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
 - [Reaching a system's limits](reaching-limits.md)
@@ -126,7 +127,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Planting leaks and bugs](planting-leaks-and-bugs.md)
 - [Thirteen bugs written without reading the fault generator](zoo-bugs-written-blind.md)
 - [What mechanical mutants showed](mutants.md)
-- [Checking more than linearizability](history-checks.md)
+- [Checking more than linearizability](history-checks.md), and [seeing behind an ignored anomaly](behind-ignored-cycles.md)
 - [Final commands, and the user's own checker](final-commands.md)
 - [A client's exit and an uncaught exception are findings](exits-and-exceptions.md)
 - [An assertion that is never hit is no pass](unreached-assertions.md)
