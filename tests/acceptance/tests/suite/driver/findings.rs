@@ -118,7 +118,16 @@ fn an_isolated_guided_search_repeats_and_its_failures_are_ordinary_plans() {
             t.file("p.toml", format!("settings.{mistake} = 1"));
             let hunt =
                 t.reprise(1, format!("hunt {clean} --guided --profile=p.toml --seeds=0..3 -j2"));
-            assert!(hunt["findings"].each("kind").iter().all(|&it| it == kind), "{mistake}");
+            // A kill may fall within the handler that is about to crash, and that run proves nothing.
+            let is_same_crash_after_death = |found: &serde_json::Value| {
+                mistake == "segfault"
+                    && found["symptom"] == "a dead process's code ended the run"
+                    && found["summary"].text().contains("a bad memory access at src/mistakes.rs")
+            };
+            let mut findings = hunt["findings"].as_array().unwrap().clone();
+            findings.retain(|found| !is_same_crash_after_death(found));
+            let has_its_kind = findings.iter().all(|found| found["kind"] == kind);
+            assert!(has_its_kind && !findings.is_empty(), "{mistake}: {findings:#?}");
         }
     });
 }
