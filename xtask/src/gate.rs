@@ -48,6 +48,9 @@ pub struct Args {
     /// change with a copy of that. So a team's gates begin, once a few have learnt the base's bugs
     #[arg(long, default_value_t = 0)]
     learning: usize,
+    /// Whether these are the options of one of those
+    #[arg(skip)]
+    is_learning: bool,
     /// Where to keep the builds, and a state directory for each change
     #[arg(long, default_value = "target/gate")]
     out: PathBuf,
@@ -65,7 +68,7 @@ pub fn run(args: &Args) -> Result<()> {
     changes.retain(|patch| args.only.is_empty() || args.only.contains(&name_of(patch)));
     let (first, others) = changes.split_at(args.learning.min(changes.len()));
     let (mut wrong, mut learnt) = (Vec::new(), None);
-    let alone = Args { jobs: args.jobs * args.at_once as u32, ..args.clone() };
+    let alone = Args { jobs: args.jobs * args.at_once as u32, is_learning: true, ..args.clone() };
     for patch in first {
         wrong.extend(judge(&driver, &alone, &base, patch, learnt.as_deref())?);
         learnt = Some(args.out.join(name_of(patch)));
@@ -108,15 +111,17 @@ fn judge(
         let copied = Command::new("cp").arg("-a").args([learnt, &state]).status()?;
         ensure!(copied.success(), "cannot copy {}", learnt.display());
     }
-    let hunt = driver.hunt(&[
+    let mut words = vec![
         "hunt".into(),
-        "--first".into(),
         format!("--base={base}"),
         format!("--build={head}"),
         format!("--state={}", state.display()),
         format!("--budget={}", args.budget),
         format!("--jobs={}", args.jobs),
-    ])?;
+    ];
+    // A gate that others learn from must judge every symptom.
+    words.extend((!args.is_learning).then(|| "--first".into()));
+    let hunt = driver.hunt(&words)?;
     std::fs::write(state.join("hunt.json"), hunt.to_string())?;
     println!("{}: {}", name_of(patch), outcome(&hunt)?);
     let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
