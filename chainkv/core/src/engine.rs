@@ -117,24 +117,36 @@ layout!(struct FileId { origin, number });
 impl FileId {
     /// The file's name in a directory.
     pub fn name(self) -> String {
-        format!("table.{:08}.{:016x}", self.number, self.origin)
+        self.with_name(|name| name.into())
+    }
+
+    /// The same without allocating or `format!`, since every read needs it.
+    #[inline]
+    pub fn with_name<T>(self, work: impl FnOnce(&str) -> T) -> T {
+        if self.number >= 100_000_000 {
+            return work(&format!("table.{}.{:016x}", self.number, self.origin));
+        }
+        let mut name = *b"table.00000000.0000000000000000";
+        write_digits::<10>(self.number, &mut name[6..14]);
+        write_digits::<16>(self.origin, &mut name[15..]);
+        work(str::from_utf8(&name).expect("it is ASCII"))
     }
 
     /// The file that has this name, if it is one of an engine's.
     pub fn from_name(name: &str) -> Option<FileId> {
         let (number, origin) = name.strip_prefix("table.")?.split_once('.')?;
         let (number, origin) = (number.parse().ok()?, u64::from_str_radix(origin, 16).ok()?);
-        Some(FileId { origin, number }).filter(|id| id.name() == name)
+        Some(FileId { origin, number }).filter(|id| id.with_name(|own| own == name))
     }
 
     /// Reads bytes that are known to have been written, so that their absence is damage.
     pub fn read(self, disk: &dyn Disk, offset: u64, length: u64) -> Result<Vec<u8>, StorageError> {
-        let (name, mut bytes) = (self.name(), alloc::vec![0; length as usize]);
-        match disk.open(&name) {
-            Ok(file) => read_written(&*file, &name, offset, &mut bytes).map(|()| bytes),
+        let mut bytes = alloc::vec![0; length as usize];
+        self.with_name(|name| match disk.open(name) {
+            Ok(file) => read_written(&*file, name, offset, &mut bytes).map(|()| bytes),
             Err(DiskError::NotFound) => Err(self.damaged("is missing")),
             Err(error) => Err(error.into()),
-        }
+        })
     }
 
     /// The error for a flaw in this file.
@@ -268,4 +280,20 @@ pub trait View: Keys + Send + Sync {
 
     /// Drops it, and removes the files that nothing needs any more. That may take long.
     fn release(self: Arc<Self>) -> Result<(), DiskError>;
+}
+
+fn write_digits<const BASE: u64>(mut number: u64, digits: &mut [u8]) {
+    for digit in digits.iter_mut().rev() {
+        *digit = b"0123456789abcdef"[(number % BASE) as usize];
+        number /= BASE;
+    }
+}
+
+#[test]
+fn a_file_is_named_as_every_release_has_named_it() {
+    for (number, origin) in [(0, 0), (907, 0xa1), (99_999_999, u64::MAX), (100_000_000, 1 << 63)] {
+        let id = FileId { origin, number };
+        assert_eq!(id.name(), format!("table.{number:08}.{origin:016x}"));
+        assert_eq!(FileId::from_name(&id.name()), Some(id));
+    }
 }

@@ -36,17 +36,20 @@ pub trait Decode<'a>: Sized {
 }
 
 /// Appends `value` to `buffer`.
+#[inline]
 pub fn encode(value: &impl Encode, buffer: &mut Vec<u8>) {
     value.put(buffer);
 }
 
 /// Reads one value that fills `bytes` exactly.
+#[inline]
 pub fn decode<'a, T: Decode<'a>>(mut bytes: &'a [u8]) -> Option<T> {
     let value = take(&mut bytes);
     if bytes.is_empty() { value } else { None }
 }
 
 /// Reads one value from the front of `bytes`, and moves past it.
+#[inline]
 pub fn take<'a, T: Decode<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     T::take(bytes)
 }

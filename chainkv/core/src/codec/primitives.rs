@@ -146,11 +146,14 @@ impl<T: Encode, const N: usize> Encode for [T; N] {
     }
 }
 
-impl<'a, T: Decode<'a>, const N: usize> Decode<'a> for [T; N] {
+impl<'a, T: Decode<'a> + Default, const N: usize> Decode<'a> for [T; N] {
     #[inline]
     fn take(bytes: &mut &'a [u8]) -> Option<[T; N]> {
-        let items: [Option<T>; N] = core::array::from_fn(|_| take(bytes));
-        items.iter().all(Option::is_some).then(|| items.map(|item| item.expect("all were read")))
+        let mut items: [T; N] = core::array::from_fn(|_| T::default());
+        for item in &mut items {
+            *item = take(bytes)?;
+        }
+        Some(items)
     }
 }
 

@@ -122,6 +122,6 @@ impl Protocol {
             ("state_bytes", store.state_bytes().to_string()),
             ("protocol", WIRE_VERSION.to_string()),
         ];
-        lines.iter().map(|(name, value)| format!("{name}:{value}\r\n")).collect()
+        lines.iter().flat_map(|(name, value)| [name, ":", value, "\r\n"]).collect()
     }
 }

@@ -5,8 +5,9 @@ use super::Store;
 use super::directory::STATE;
 use super::segments::{LogFiles, ReadError};
 use crate::constants::TICK;
-use crate::engine::{FileId, StorageError, View};
+use crate::engine::{FileId, FileInfo, StorageError, View};
 use crate::job::{self, JobOutput};
+use alloc::collections::BinaryHeap;
 use reprise_host::{Disk, DiskError, Host};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -73,7 +74,7 @@ impl Store {
 
 /// It goes by the name, since several tables may have the same bytes.
 fn rank(file: FileId) -> u64 {
-    xxh3_64(file.name().as_bytes())
+    file.with_name(|name| xxh3_64(name.as_bytes()))
 }
 
 fn read(
@@ -93,9 +94,14 @@ fn read(
         view.verify_manifest(STATE)?;
         log.verify(disk)?;
     }
-    let (mut files, mut bytes) = (view.files(), 0);
-    files.sort_by_key(|file| !rank(file.id).wrapping_sub(next));
-    while let Some(file) = files.pop_if(|_| bytes < budget) {
+    let (files, mut bytes) = (view.files(), 0);
+    // A step takes only a few of them, so they are not sorted.
+    let mut order: BinaryHeap<_> =
+        files.iter().map(|file| !rank(file.id).wrapping_sub(next)).zip(0..).collect();
+    while bytes < budget
+        && let Some((_, place)) = order.pop()
+    {
+        let file: FileInfo = files[place];
         uncache(&file.id.name())?;
         file.verify(disk)?;
         (bytes, next) = (bytes + file.bytes, rank(file.id).wrapping_add(1));

@@ -47,7 +47,7 @@ impl Drive {
             return true;
         }
         if self.device_faults.reports_points {
-            let point = self.files.point(&call);
+            let point = self.files.point(hash_bytes(call.as_bytes()));
             let is_sync = call.starts_with("sync");
             self.report.points.push(DiskPoint { call: Some(call), is_sync, ..point });
         }
@@ -55,18 +55,19 @@ impl Drive {
     }
 
     /// The point just before a background sync ends.
-    pub fn point_before_end_of(&self, sync: SyncPoint, at: Span) -> DiskPoint {
+    pub fn point_before_end_of(&mut self, sync: SyncPoint, at: Span) -> DiskPoint {
         // There are thousands of these in a run, so the name is not copied to remove its numbers.
         let name = self.name_of(sync);
-        let stem = name.split(|it: char| it.is_ascii_digit()).next();
-        DiskPoint { at, ..self.files.point(stem.unwrap_or_default()) }
+        let stem = hash_bytes(name.as_bytes().split(u8::is_ascii_digit).next().unwrap_or_default());
+        DiskPoint { at, ..self.files.point(stem) }
     }
 }
 
 impl FileSystem {
-    fn point(&self, name: &str) -> DiskPoint {
+    fn point(&mut self, name_hash: u64) -> DiskPoint {
+        self.recount();
         let (mut unsynced, mut files) = (self.unsynced.len(), 0u64);
-        for inode in self.inodes.iter().flatten().filter(|inode| inode.unsynced_count() > 0) {
+        for inode in self.touched.iter().filter_map(|&ino| self.inodes[ino].as_deref()) {
             unsynced += inode.unsynced_count();
             // Files keep their headers at the start, so places there are told apart.
             let place = inode.first_overwritten().map_or(0, |offset| match offset % SECTOR {
@@ -75,7 +76,7 @@ impl FileSystem {
             });
             files |= 1 << place | u64::from(inode.unsynced_count() > 1) << 63;
         }
-        let shape = mix(mix(hash_bytes(name.as_bytes()), self.unsynced.len().min(2) as u64), files);
+        let shape = mix(mix(name_hash, self.unsynced.len().min(2) as u64), files);
         DiskPoint { at: Span::ZERO, call: None, is_sync: true, unsynced, shape }
     }
 }

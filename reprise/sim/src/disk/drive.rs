@@ -310,6 +310,7 @@ impl Drive {
         // A failure is kept for a process that can be told of it.
         let failure = self.device_faults.failing_sync.take();
         for point in std::mem::take(&mut self.files.owed_syncs) {
+            self.files.touch(point.ino);
             if let Some(inode) = &mut self.files.inodes[point.ino] {
                 inode.handles += 1;
                 self.finish_sync(point).expect("no fault waits");

@@ -4,7 +4,7 @@ use super::inode::{Inode, InodeKind};
 use super::names::{NameChange, Names};
 use super::tree::{entry_name, split_entry};
 use reprise_host::DiskError;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 /// An inode's number. Numbers are not reused.
 pub(super) type Ino = usize;
@@ -13,8 +13,11 @@ pub(super) type Ino = usize;
 #[derive(Clone, Default)]
 pub(crate) struct FileSystem {
     pub(super) inodes: Vec<Option<Box<Inode>>>,
-    /// The numbers of those that have not been freed. A long run frees thousands.
-    in_use: BTreeSet<Ino>,
+    /// By inode. A long run has thousands, and asks for the free space at each write.
+    counted: Vec<Counted>,
+    bytes_used: usize,
+    /// Those that may have changed since they were counted, or that have unsynced changes.
+    pub(super) touched: Vec<Ino>,
     pub(super) names: Names,
     pub(super) durable_names: Names,
     pub(super) unsynced: Vec<NameChange>,
@@ -32,8 +35,43 @@ pub(crate) struct FileSystem {
     pub(super) replacements: u32,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Counted {
+    /// Its part of `bytes_used`.
+    bytes: usize,
+    is_touched: bool,
+}
+
 impl FileSystem {
+    /// Must be called whenever an inode may gain or lose bytes, names, handles or unsynced changes.
+    #[inline]
+    pub(super) fn touch(&mut self, ino: Ino) {
+        if !std::mem::replace(&mut self.counted[ino].is_touched, true) {
+            self.touched.push(ino);
+        }
+    }
+
+    /// Counts the touched inodes again, and keeps only those that have unsynced changes.
+    pub(super) fn recount(&mut self) {
+        let mut touched = std::mem::take(&mut self.touched);
+        touched.retain(|&ino| {
+            let bytes = self.bytes_of(ino);
+            let is_touched = self.inodes[ino].as_ref().is_some_and(|inode| inode.unsynced_count() > 0);
+            self.bytes_used = self.bytes_used + bytes - self.counted[ino].bytes;
+            self.counted[ino] = Counted { bytes, is_touched };
+            is_touched
+        });
+        self.touched = touched;
+    }
+
+    /// A file takes room while it is named or open.
+    fn bytes_of(&self, ino: Ino) -> usize {
+        let is_live = |inode: &&Inode| inode.handles + inode.links > 0 || self.names.name(ino).is_some();
+        self.inodes[ino].as_deref().filter(is_live).map_or(0, |inode| inode.space.bytes())
+    }
+
     pub(super) fn inode(&mut self, ino: Ino) -> &mut Inode {
+        self.touch(ino);
         self.inodes[ino].as_mut().expect("an inode lives while it is named or open")
     }
 
@@ -49,7 +87,7 @@ impl FileSystem {
     }
 
     pub(super) fn add(&mut self, name: &str, inode: Inode) -> Ino {
-        self.in_use.insert(self.inodes.len());
+        self.counted.push(Counted::default());
         self.inodes.push(Some(Box::new(inode)));
         self.set_name(self.inodes.len() - 1, Some(name));
         self.inodes.len() - 1
@@ -59,7 +97,7 @@ impl FileSystem {
         let (old_name, number) = (self.names.name(ino).map(Into::into), self.name_changes);
         let change = NameChange { ino, name: name.map(Into::into), old_name, number };
         self.name_changes += 1;
-        self.names.apply(&change);
+        self.names.apply(&change).into_iter().chain([ino]).for_each(|ino| self.touch(ino));
         self.unsynced.push(change);
     }
 
@@ -93,27 +131,23 @@ impl FileSystem {
     }
 
     pub(super) fn free_if_orphan(&mut self, ino: Ino) {
+        self.touch(ino);
         if self.inodes[ino].as_ref().is_some_and(|inode| inode.handles + inode.links == 0)
             && !self.visitors.contains_key(&ino)
             && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
-        {
-            self.in_use.remove(&ino);
-            if let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind) {
+ && let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind) {
                 self.inode(file).links -= 1;
                 self.free_if_orphan(file);
-            }
-        }
+ }
     }
 
     /// The room that is taken by the files that are named or open.
-    pub(super) fn bytes_used(&self) -> usize {
-        let live = |&ino: &Ino| {
-            let inode = self.inodes[ino].as_ref()?;
-            (inode.handles + inode.links > 0 || self.names.name(ino).is_some())
-                .then(|| inode.space.bytes())
-        };
-        self.in_use.iter().filter_map(live).sum()
+    pub(super) fn bytes_used(&mut self) -> usize {
+        self.recount();
+        let afresh = (0..self.inodes.len()).map(|ino| self.bytes_of(ino));
+        debug_assert_eq!(self.bytes_used, afresh.sum::<usize>(), "an inode changed untouched");
+        self.bytes_used
     }
 
     pub fn generation(&self) -> u64 {

@@ -68,16 +68,17 @@ impl Drive {
     #[inline]
     pub(super) fn keep_within_room(&mut self, growth: u64, now: u64) -> Result<(), DiskError> {
         let capacity = self.device_faults.limits.capacities.least(now);
-        let overflows =
+        let is_cut = self.is_cut();
+        let mut overflows =
             |it: &Limit| growth > 0 && self.files.bytes_used() as u64 + growth > it.amount;
-        let Some(limit) = capacity.filter(|it| !self.is_cut() && overflows(it)) else {
+        let Some(limit) = capacity.filter(|it| !is_cut && overflows(it)) else {
             return Ok(());
         };
         self.report.effects.push((limit.fault, "the disk was full"));
         Err(DiskError::Full)
     }
 
-    pub(super) fn free_bytes(&self, now: u64) -> Option<u64> {
+    pub(super) fn free_bytes(&mut self, now: u64) -> Option<u64> {
         let faults = &self.device_faults;
         let capacities = [
             faults.capacity,

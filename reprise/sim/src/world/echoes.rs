@@ -86,7 +86,7 @@ impl World<'_> {
         };
         let mut copies: Vec<_> = old.iter().filter(is_covered).collect();
         // Each message has a place of its own, so a narrower fault still repeats the same ones.
-        copies.sort_by_key(|it| state.rng_for(bits ^ it.digest).next_u64());
+        copies.sort_by_cached_key(|it| state.rng_for(bits ^ it.digest).next_u64());
         copies.truncate(rng.log_uniform(1, COPIES_MAX) as usize);
         for &Kept { from, at, cause, digest, ref bytes } in copies {
             self.post(now + 1, OutgoingMessage { from, cause, digest, bytes, ..new });
