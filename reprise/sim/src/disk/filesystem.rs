@@ -56,7 +56,8 @@ impl FileSystem {
         let mut touched = std::mem::take(&mut self.touched);
         touched.retain(|&ino| {
             let bytes = self.bytes_of(ino);
-            let is_touched = self.inodes[ino].as_ref().is_some_and(|inode| inode.unsynced_count() > 0);
+            let is_touched =
+                self.inodes[ino].as_ref().is_some_and(|inode| inode.unsynced_count() > 0);
             self.bytes_used = self.bytes_used + bytes - self.counted[ino].bytes;
             self.counted[ino] = Counted { bytes, is_touched };
             is_touched
@@ -66,7 +67,8 @@ impl FileSystem {
 
     /// A file takes room while it is named or open.
     fn bytes_of(&self, ino: Ino) -> usize {
-        let is_live = |inode: &&Inode| inode.handles + inode.links > 0 || self.names.name(ino).is_some();
+        let is_live =
+            |inode: &&Inode| inode.handles + inode.links > 0 || self.names.name(ino).is_some();
         self.inodes[ino].as_deref().filter(is_live).map_or(0, |inode| inode.space.bytes())
     }
 
@@ -136,10 +138,11 @@ impl FileSystem {
             && !self.visitors.contains_key(&ino)
             && self.durable_names.name(ino).is_none()
             && !self.unsynced.iter().any(|change| change.ino == ino)
- && let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind) {
-                self.inode(file).links -= 1;
-                self.free_if_orphan(file);
- }
+            && let Some(InodeKind::LinkTo(file)) = self.inodes[ino].take().map(|inode| inode.kind)
+        {
+            self.inode(file).links -= 1;
+            self.free_if_orphan(file);
+        }
     }
 
     /// The room that is taken by the files that are named or open.

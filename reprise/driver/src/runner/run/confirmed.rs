@@ -4,19 +4,23 @@
 //! So a fresh process makes the run twice more: once to note the patches that run, and once with
 //! only those. A program that does not read its own code cannot tell these runs apart.
 
+use super::learnt::Learnt;
 use super::runner::FRESH;
 use super::{Input, Run, RunError, Runner};
+use crate::runner::BuildId;
 use reprise_plan::protocol::{Limits, Patches, Reply, Request, Tracing};
 use reprise_plan::{Departure, TraceHash, Violation};
-use std::collections::BTreeSet;
 
 /// How often that is tried while its processes keep vanishing.
 const ATTEMPTS_MAX: usize = 8;
 
-#[derive(Debug, Default)]
-pub(super) struct Confirmations {
-    /// The properties and symptoms that have been confirmed once, and so are real findings.
-    real: BTreeSet<(String, String)>,
+/// By build, property and symptom.
+static CONFIRMATIONS: Learnt<(BuildId, String, String), Confirmation> = Learnt::new();
+
+#[derive(Default)]
+struct Confirmation {
+    /// Whether one such failure has been confirmed, which makes it a real finding.
+    is_real: bool,
     /// The latest run that was not confirmed, since a check makes the same one several times.
     refuted: Option<TraceHash>,
 }
@@ -38,18 +42,23 @@ impl Runner {
         let Some(violation) = violation.filter(|it| it.property != Violation::UNSUPPORTED) else {
             return Ok(());
         };
-        let name = (violation.property.clone(), violation.symptom.clone());
-        if self.confirmations.real.contains(&name) || self.ends_as_recorded(input, run) {
+        if self.ends_as_recorded(input, run) {
             return Ok(());
         }
         let violation = violation.clone();
-        if self.confirmations.refuted != Some(run.trace_hash)
-            && !self.needs_unused_patches(input, &violation, run)?
-        {
-            self.confirmations.real.insert(name);
+        let name = (self.build.id().clone(), violation.property.clone(), violation.symptom.clone());
+        let known = CONFIRMATIONS.answer_to(name);
+        let mut known = known.lock().expect("no runner has panicked");
+        if known.is_real {
             return Ok(());
         }
-        self.confirmations.refuted = Some(run.trace_hash);
+        if known.refuted != Some(run.trace_hash)
+            && !self.needs_unused_patches(input, &violation, run)?
+        {
+            known.is_real = true;
+            return Ok(());
+        }
+        known.refuted = Some(run.trace_hash);
         let departure = Departure::new(
             "data among a program's instructions",
             "A program reads bytes that the simulator took for instructions, and rewrote.",

@@ -4,27 +4,15 @@
 //! whether that call comes. The trial run of a busy system is not that long, and so its first failure
 //! pays for the run. See journal/doubted-failures.md.
 
+use super::learnt::Learnt;
 use super::runner::FRESH;
 use super::{Input, Run, RunError, Runner};
 use crate::runner::BuildId;
 use reprise_plan::protocol::Tracing;
 use reprise_plan::{Departure, Seed};
-use std::sync::{Arc, Mutex};
 
-/// Whether a build's call comes late, once that is known. Its lock is held while a runner finds out.
-type Answer = Arc<Mutex<Option<bool>>>;
-
-static ANSWERS: Mutex<Vec<(BuildId, Answer)>> = Mutex::new(Vec::new());
-
-fn answer_for(build: &BuildId) -> Answer {
-    let mut answers = ANSWERS.lock().expect("nothing panics under this lock");
-    if let Some((_, answer)) = answers.iter().find(|(known, _)| known == build) {
-        return answer.clone();
-    }
-    let answer = Answer::default();
-    answers.push((build.clone(), answer.clone()));
-    answer
-}
+/// Whether a build's call comes late, once that is known.
+static IS_LATE: Learnt<BuildId, Option<bool>> = Learnt::new();
 
 impl Runner {
     /// Clears a run's doubt about a late set-up, or makes the run unsupported.
@@ -40,7 +28,7 @@ impl Runner {
         if !is_doubted || self.ends_as_recorded(input, run) {
             return Ok(());
         }
-        let answer = answer_for(self.build.id());
+        let answer = IS_LATE.answer_to(self.build.id().clone());
         let mut is_late = answer.lock().expect("no runner has panicked");
         if is_late.is_none() {
             let mut plan = self.expand(Seed(0), None)?;

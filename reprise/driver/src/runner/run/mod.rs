@@ -20,6 +20,7 @@ mod growth;
 mod history;
 mod late_set_up;
 mod leaked_static;
+mod learnt;
 mod mismatch;
 mod process;
 mod recorded;

@@ -3,7 +3,6 @@
 //! Each process has a numbered *slot*, which decides its environment variables and working
 //! directory.
 
-use super::confirmed::Confirmations;
 use super::counted::CountedRuns;
 use super::growth::{Growth, has_memory_to_spare};
 use super::process::{Process, Sink, misunderstood};
@@ -52,7 +51,6 @@ pub struct Runner {
     pub(super) checks: usize,
     pub(super) has_handlers: bool,
     pub(super) counted: CountedRuns,
-    pub(super) confirmations: Confirmations,
     growth: Growth,
 }
 
@@ -88,7 +86,6 @@ impl Runner {
             checks,
             has_handlers,
             counted,
-            confirmations: Confirmations::default(),
             growth: Growth::default(),
         };
         runner.under(&emulator)

@@ -97,6 +97,7 @@ pub fn shrink(oracle: &dyn Oracle, plan: &Plan) -> Result<Shrunk, TriageError> {
 fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
     choices::drop_late(search)?;
     time::end_early(search)?;
+    search.try_without_calm()?;
     time::end_when_damaged(search)?;
     faults::drop_idle(search)
 }

@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const BUDGET_RUNS: u64 = 1_000;
 /// A plan that is short to begin with, as a guided search's are, still deserves a thorough shrink.
 const WHOLE_RUN_EVENTS_MIN: u64 = 100_000;
+/// An event of executables costs about fifty times what a handler's does.
+const WHOLE_RUN_EVENTS_MIN_OF_EXECUTABLES: u64 = 25_000;
 /// What a run costs apart from its events, as a share of a whole run.
 const OVERHEAD_SHARE: u64 = 100;
 /// How much later than the best plan's a candidate's failure may come, and still be noticed.
@@ -42,6 +44,8 @@ pub(super) struct Search<'a> {
     run: Run,
     same_bug: SameBugTest,
     limits: RunMode,
+    /// Whether a check may notice the failure only after as much of the calm as the best plan's run had.
+    needs_calm: bool,
     /// The earlier best plans and their runs, while limits are tight. Only the first is proven.
     unproven: Vec<(Plan, Run)>,
     /// Whether each rejected plan failed in some other way.
@@ -67,8 +71,13 @@ impl<'a> Search<'a> {
         }
         let length = (plan.calm_at + plan.calm_for).as_micros();
         let share = (length / run.simulated.as_micros().max(1)).clamp(1, OVERHEAD_SHARE);
+        let least_whole_run = match oracle.catalog().host_names.is_empty() {
+            true => WHOLE_RUN_EVENTS_MIN,
+            false => WHOLE_RUN_EVENTS_MIN_OF_EXECUTABLES,
+        };
         Ok(Search {
             oracle,
+            needs_calm: true,
             plan: plan.clone(),
             same_bug: SameBugTest::by_failure_type(plan, failed_run),
             limits: if is_runaway(&failed_run.failure_type()) {
@@ -79,7 +88,7 @@ impl<'a> Search<'a> {
             unproven: Vec::new(),
             rejected: HashMap::new(),
             near_misses: Vec::new(),
-            whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
+            whole_run: (run.events * share).max(least_whole_run),
             work: 0,
             runs: 1,
             cpu: run.cpu,
@@ -193,10 +202,25 @@ impl<'a> Search<'a> {
         Ok(None)
     }
 
+    /// A history is judged when its run ends, though it may be wrong long before. This finds out whether a
+    /// run that ends soon after its failure shows that as well.
+    pub fn try_without_calm(&mut self) -> Result<(), TriageError> {
+        let with_calm = self.enough_calm(&self.plan);
+        self.needs_calm = false;
+        let shortened = self.screened(self.plan.clone());
+        if with_calm.is_none() && shortened != self.plan {
+            self.needs_calm = self.first_alike(&[shortened], Strictness::Strict)?.is_none();
+        } else {
+            self.needs_calm = true;
+        }
+        Ok(())
+    }
+
     /// The part of the calm in which this failure can be expected, if leaving out the rest would
     /// save much on a plan.
     fn enough_calm(&self, plan: &Plan) -> Option<Span> {
-        let enough = self.run.simulated.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
+        let noticed = if self.needs_calm { self.run.simulated } else { self.failed_run().at() };
+        let enough = noticed.saturating_sub(self.plan.calm_at) * 2 + CALM_MARGIN;
         (plan.calm_at - plan.starts_at + enough * 2 < plan.calm_for * 2)
             .then_some(enough)
             .filter(|&enough| enough < plan.calm_for)
