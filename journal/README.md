@@ -29,7 +29,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Running servers as installed](running-as-installed.md)
 - [A shared folder lies on one node's disk](shared-folders.md)
 - [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
+- [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
+- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
 - [Explaining what the servers did](explaining-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
@@ -140,6 +142,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Making the history checks exact](exact-history-checks.md)
 - [Why the clean store failed hunts](cleaning-the-store.md)
 - [What a million seeds found in it](explaining-the-clean-hunts.md)
+- [Two failures that nobody had traced](two-untraced-failures.md)
 
 ## Other teams' systems
 
@@ -165,6 +168,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Results are facts, and leases only share out work](results-are-facts.md)
 - [What the farm trusted PostgreSQL with, and where it sent clear text](trusting-postgresql.md)
 - [Cores that stay with one search](cores-that-stay.md)
+- [Taking turns](taking-turns.md), with ten users for each core
 - [A hunt that never ends](a-hunt-that-never-ends.md)
 - [Workers check that the database remembered](checking-that-the-database-remembered.md)
 - [A coordinator that computes is not frozen](a-busy-coordinator.md)
@@ -172,6 +176,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Builds and corpora as chunks](builds-as-chunks.md)
 - [Triage borrows the farm's cores](borrowing-cores.md)
 - [One row for each finding on each branch](following-branches.md)
+- [A gate is one job](a-gate-is-one-job.md)
+- [A page for each commit](a-page-for-each-commit.md)
 - [Two copies of a database, and one store](copies-of-a-database.md)
 - [Rehearsing the large runs](rehearsing-the-large-runs.md)
 - [The large runs](the-large-runs.md)
@@ -215,6 +221,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A snapshot that resumes from any peer](resumable-snapshots.md)
 - [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
 - [One race for health](one-race-for-health.md): failover in 0.15 s, probes that all nodes run alike, and counting lost messages
+- [Trials of links](trials-of-links.md): five causes behind the failures of hunts of the clean store, and one mean for slow, erratic and lossy links
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [The slowest requests](the-slowest-requests.md)

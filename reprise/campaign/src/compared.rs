@@ -4,7 +4,7 @@
 use crate::{Finding, Goal};
 use reprise_driver::runner::BuildId;
 use reprise_driver::triage::{FailureType, FindingId};
-use reprise_plan::Seed;
+use reprise_plan::{Plan, Seed};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
 
@@ -35,7 +35,11 @@ pub fn keep_comparisons(compared: &[Finding], findings: &mut Vec<(Finding, Vec<S
     for compared in compared.iter().filter(|it| it.attribution.is_some()) {
         let has_own_symptom =
             findings.iter().all(|(it, _)| it.failure_type != compared.failure_type);
-        match findings.iter_mut().find(|(it, _)| it.id == compared.id) {
+        // The comparison may have given it the name that it has on the base.
+        let named = findings.iter().position(|(listed, _)| listed.id == compared.id);
+        let place =
+            named.or(findings.iter().position(|(listed, _)| compared.is_called(&listed.id)));
+        match place.map(|place| &mut findings[place]) {
             Some((listed, _)) if listed.failure_type == compared.failure_type => {
                 *listed = Finding { seeds: listed.seeds, ..compared.clone() };
             }
@@ -71,6 +75,16 @@ impl Goal {
         if !self.gate.symptoms.is_empty() {
             self.tell_runs_what_to_ignore();
         }
+    }
+
+    /// The plan, made to end at each violation that needs a receipt. `None` if its runs go past none.
+    pub fn ending_at_first_violation(&self, mut plan: Plan) -> Option<Plan> {
+        let mut passed = self.passed_symptoms();
+        passed.retain(|symptom| symptom.kind.is_bug() && !self.profile_ignores(symptom));
+        for FailureType { property, symptom, .. } in &passed {
+            plan.report.stop_ignoring(property, symptom);
+        }
+        (!passed.is_empty()).then_some(plan)
     }
 
     /// Whether it can pass only once its failures have been compared with another build's: its base, or an

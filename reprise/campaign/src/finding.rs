@@ -82,6 +82,12 @@ impl Finding {
         self.id == *id || self.aliases.contains(id)
     }
 
+    /// Gives it an earlier finding's name, and keeps its own as an alias.
+    pub fn recognise_as(&mut self, name: FindingId) {
+        self.aliases.push(std::mem::replace(&mut self.id, name));
+        self.label = Label::Known;
+    }
+
     /// Stands in for a seed's plan until a farm's worker has supplied that, or for good if none can.
     pub fn missing_plan(seed: Seed) -> Plan {
         let plan = serde_json::json!({
@@ -169,6 +175,9 @@ pub struct IgnoredFinding {
     /// What tells its failures from those of another bug with that symptom.
     #[serde(default)]
     pub bug: KnownBug,
+    /// Whether it is a declared bug whose plan must show it on the build before `bug` excuses anything.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_replay: bool,
     /// The build that first showed it, if that is an earlier one. It lacks any bug that was written since and
     /// looks just like this one, so the failures must be compared with it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -196,6 +205,7 @@ impl IgnoredFinding {
             failure_type,
             is_exact: true,
             bug: KnownBug::default(),
+            awaits_replay: false,
             first_build: None,
         }
     }

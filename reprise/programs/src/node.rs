@@ -13,6 +13,7 @@ use crate::loaded::loaded;
 use crate::pack::fill_placeholders;
 use crate::roles::{self, Roles};
 use crate::runbook::{self, Guest};
+use crate::s3;
 use reprise::{Errand, Finished, Tool};
 use reprise_host::{Event, Host, Node, NodeId, Site, SocketId, Span, TimerId};
 use reprise_linux::{Cluster, Command, Process, Spawn, Stream, User};
@@ -78,6 +79,7 @@ pub struct Pending {
     pub requests: Requests,
     pub cluster: Rc<Cluster>,
     pub lifecycles: Lifecycles,
+    pub objects: Rc<RefCell<s3::Store>>,
     pub roles: Roles,
     pub stops: Stops,
     pub composer: Composer,
@@ -107,6 +109,8 @@ pub struct ProgramNode {
     node: NodeId,
     /// `None` once a client program has finished.
     process: Option<Rc<RefCell<Process>>>,
+    /// What the machine of the ready-made S3 has in its place.
+    s3: Option<s3::Server>,
     /// A final command that waits for its turn.
     waiting: Option<Command>,
     /// Whether it waits for other machines to get ready.
@@ -125,6 +129,7 @@ impl ProgramNode {
         let mut booted = ProgramNode {
             node,
             process: None,
+            s3: None,
             waiting: None,
             is_held_back: false,
             settings: settings.clone(),
@@ -138,6 +143,15 @@ impl ProgramNode {
             return booted;
         }
         let machine = &loaded().description.machines[node.index()];
+        if let Some(service) = &loaded().description.s3
+            && machine.programs[0] == s3::PROGRAM
+        {
+            let is_restart = booted.pending.borrow_mut().lifecycles.power_on(node);
+            return ProgramNode {
+                s3: Some(s3::Server::start(service, is_restart, host)),
+                ..booted
+            };
+        }
         if machine.after.iter().any(|it| booted.pending.borrow().unready.contains(it)) {
             host.set_timer(TimerId(0), finally::POLL_EVERY);
             return ProgramNode { is_held_back: true, ..booted };
@@ -248,6 +262,7 @@ impl ProgramNode {
         let mut tool = ProgramNode {
             node: errand.node,
             process: None,
+            s3: None,
             waiting: None,
             is_held_back: false,
             settings: settings.clone(),
@@ -282,7 +297,7 @@ impl ProgramNode {
         let status = role.status.as_ref().expect("only such a role has a timer");
         let address = Some(self.pending.borrow().cluster.address_of(node));
         let words =
-            Vec::from_iter(status.iter().map(|it| fill_placeholders(it, node, address, &[])));
+            Vec::from_iter(status.iter().map(|text| fill_placeholders(text, node, address, &[])));
         let spawn = Spawn { tag: STATUS, output: Some(Stream::Captured) };
         self.run_beside(host, &words[0], &words[1..], spawn);
     }
@@ -431,8 +446,9 @@ impl ProgramNode {
     fn command(&self, described: &Machine, on: NodeId, host: &mut dyn Host) -> Command {
         let installed = host.machine().expect("the simulator offers machines");
         let (version, mut settings) = (installed.version(), self.settings.clone());
-        settings
-            .extend(loaded().node_settings.iter().map(|&it| (it.into(), installed.setting(it))));
+        settings.extend(
+            loaded().node_settings.iter().map(|&name| (name.into(), installed.setting(name))),
+        );
         let fill = |text: &String| {
             self.with_address(&reprise::fill_in_settings(text, &settings), described)
         };
@@ -440,10 +456,10 @@ impl ProgramNode {
         Command {
             program: described.programs[usize::from(version)].clone(),
             arguments: described.arguments.iter().map(fill).collect(),
-            environment: environment.map(|(name, it)| (name.clone(), fill(it))).collect(),
+            environment: environment.map(|(name, value)| (name.clone(), fill(value))).collect(),
             directory: described.directory.clone(),
             hostname: (loaded().description.machines.get(on.index()))
-                .map_or(on.to_string(), |it| it.hostname.clone()),
+                .map_or(on.to_string(), |machine| machine.hostname.clone()),
             root: described.root,
             user: User { id: described.user[0], group: described.user[1] },
             mounts: folders::mounts(described, on, settings[folders::KEEPER]),
@@ -491,6 +507,9 @@ impl Node for ProgramNode {
     }
 
     fn terminate(&mut self, host: &mut dyn Host) {
+        if self.s3.is_some() {
+            return host.exit(format_args!("terminated"));
+        }
         let has_steps = !loaded().description.machines[self.node.index()].before_stop.is_empty();
         let is_program =
             self.is_the_node() && self.pending.borrow().lifecycles.preparation(self.node).is_none();
@@ -506,6 +525,10 @@ impl Node for ProgramNode {
     }
 
     fn socket_ready(&mut self, host: &mut dyn Host, socket: SocketId) {
+        if let Some(server) = &mut self.s3 {
+            let objects = self.pending.borrow().objects.clone();
+            return server.socket_ready(host, socket, &objects);
+        }
         self.with_process(host, |process, host| process.socket_ready(host, socket));
     }
 }

@@ -9,10 +9,12 @@ mod findings;
 mod hunt;
 mod init;
 mod plan;
+mod release;
 mod replay;
 mod report;
 mod seeds;
 mod shrink;
+mod test;
 mod verify;
 mod zoo;
 
@@ -22,7 +24,7 @@ use crate::{Answer, Context};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Start a package with a small system that runs at once
+    /// Describe an existing service for its first hunt, or start a package of handlers
     Init(init::Args),
     /// Check many seeds, and shrink and group those that fail
     Hunt(hunt::Args),
@@ -34,6 +36,8 @@ pub enum Command {
     Shrink(shrink::Args),
     /// Test a fix with a finding's plan and many variations of it
     Verify(verify::Args),
+    /// Run saved plans and stories, as a suite of tests
+    Test(test::Args),
     /// Print the plan of a seed or a finding
     Plan(plan::Args),
     /// Compile the system under the simulator, and keep the result
@@ -44,6 +48,8 @@ pub enum Command {
     Campaigns(campaigns::Args),
     /// Show a campaign's summary again
     Report(report::Args),
+    /// Say whether a commit is safe to release, by all its hunts, and what they cannot show
+    Release(release::Args),
     /// List a campaign's failing seeds
     Seeds(seeds::Args),
     /// Measure the cost of finding each planted bug, or check that each bug's plan still shows it
@@ -68,9 +74,11 @@ impl Command {
             Command::Findings(args) => findings::run(cx, args),
             Command::Campaigns(args) => campaigns::run(cx, args),
             Command::Report(args) => report::run(cx, args),
+            Command::Release(args) => release::run(cx, args),
             Command::Seeds(args) => seeds::run(cx, args),
             Command::Shrink(args) => shrink::run(cx, args),
             Command::Verify(args) => verify::run(cx, args),
+            Command::Test(args) => test::run(cx, args),
             Command::Zoo(args) => zoo::run(cx, args),
             Command::Farm(command) => command.run(cx),
         }

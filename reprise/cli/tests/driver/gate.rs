@@ -53,6 +53,20 @@ fn an_inherited_bug_is_listed_apart_and_does_not_end_a_search_for_the_first() {
 }
 
 #[test]
+fn an_inherited_bug_has_the_name_that_a_hunt_of_the_base_gave_it_though_its_recheck_passes() {
+    let workdir = Workdir::new();
+    let lots = [0, 1].map(|seed| workdir.lot(seed));
+    let [one, other] = lots.map(|lot| format!("{lot}..{}/1/fresh_reads/stale/It is old.", lot + 1));
+    let base = workdir.plant("base", &[&one, &other]);
+    let first = workdir.json(1, &format!("hunt {base} --seeds 0..1 --no-shrink -j1"));
+    let head = workdir.plant("head", &[&other]);
+    let passed = workdir.json(0, &format!("hunt {head} --base ./base --seeds 1..2 -j1"));
+    assert_eq!(origins(&passed), ["inherited"]);
+    assert_eq!(passed["findings"][0]["id"], first["findings"][0]["id"]);
+    assert_receipts_replay(&workdir, &passed);
+}
+
+#[test]
 fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
     let twin = OLD.replace("0..5000", "9000..10000");
     for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {
@@ -179,6 +193,24 @@ fn a_hunt_counts_what_it_spends_on_declared_bugs() {
     let hunt = workdir.json(0, &hunt);
     let [all, known] = ["cpu_seconds", "recheck_cpu_seconds"].map(|name| hunt[name].as_f64());
     assert!(Some(0.0) < known && known < all, "{known:?} of {all:?}");
+}
+
+#[test]
+fn a_declared_bug_is_replayed_once_a_failure_has_its_symptom_and_excuses_only_if_it_shows() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let hunt = |status, name: &str, bugs: &[&str]| {
+        let build = workdir.plant(name, bugs);
+        workdir.json(status, &format!("hunt {build} --blind --runs 60 -j2 --state {name}-state"))
+    };
+    let fixed = hunt(0, "fixed", &[declaration]);
+    assert!(fixed["known_bugs"][0]["not_reproduced"].is_null());
+
+    let present = hunt(0, "present", &[OLD, declaration]);
+    assert_eq!(present["findings"][0]["declared_as"], "old");
+
+    let twin = hunt(1, "twin", &[&OLD.replace("0..5000", "5000..10000"), declaration]);
+    assert!(twin["known_bugs"][0]["not_reproduced"].is_string(), "{twin:#}");
+    assert!(twin["findings"][0]["declared_as"].is_null() && twin["findings"][1].is_null());
 }
 
 #[test]

@@ -12,6 +12,7 @@ mod exits;
 mod harnesses;
 mod histories;
 mod history_lines;
+mod hooks;
 mod known_bugs;
 mod kubernetes;
 mod lines;
@@ -19,6 +20,7 @@ mod looser_checks;
 mod neighbours;
 mod operators;
 mod pace;
+mod patches;
 mod phases;
 mod published;
 mod races;
@@ -27,10 +29,12 @@ mod redis;
 mod revisions;
 mod rewriting;
 mod roots;
+mod s3;
 mod sanitizers;
 mod saved_data;
 mod service;
 mod steering;
+mod stories;
 mod supervision;
 mod test_commands;
 mod unused;
@@ -75,9 +79,19 @@ fn compile_source(workdir: &Workdir, source: &str, options: &[&str]) {
 
 #[track_caller]
 fn run(workdir: &Workdir, status: i32, words: &str) -> Value {
-    let mut command = workdir.command(&format!("{words} --system reprise.toml --json"));
+    run_here(workdir, status, &format!("{words} --system reprise.toml"))
+}
+
+/// The same, but it names no description.
+#[track_caller]
+fn run_here(workdir: &Workdir, status: i32, words: &str) -> Value {
+    Running::start(&mut command(workdir, words)).finish().json(status)
+}
+
+fn command(workdir: &Workdir, words: &str) -> Command {
+    let mut command = workdir.command(&format!("{words} --json"));
     command.env("REPRISE_RUNTIME", &*RUNTIME).env("PATH", "/usr/bin");
-    Running::start(&mut command).finish().json(status)
+    command
 }
 
 /// Whether a short hunt passes.

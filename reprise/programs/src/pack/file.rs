@@ -41,9 +41,12 @@ pub struct SystemFile {
     /// Installed files that the programs look for only after a fault.
     #[serde(default)]
     pub also_uses: Vec<String>,
+    /// Where a story's requests go, if there are no ready-made clients.
+    pub client_port: Option<u16>,
     pub redis: Option<RedisClients>,
     pub http: Option<Box<HttpClients>>,
     pub sql: Option<SqlClients>,
+    pub s3: Option<crate::s3::Service>,
     pub service: Option<crate::checks::service::Promise>,
     /// Directories in which to look for libraries before the system's own.
     #[serde(default)]

@@ -1,16 +1,15 @@
 //! Decides which short plan to run next, and learns from what each run showed.
 //!
-//! Only plans and [`Strategy::shares`] are saved between processes. A strategy learns everything
-//! else again when it replays the saved plans.
+//! Other processes, and later ones, get only its plans with their new features, and [`Strategy::shares`].
 
 use super::feature_map::{Entry, FeatureMap, OVERHEAD};
-use super::features::{Detail, Extractor, RunFeatures};
+use super::features::{Detail, Extractor, Hit, RunFeatures};
 use super::hidden_damage::{self, Leads};
 use super::precedents;
 use super::shares::{Shares, Spent};
+use super::sightings::Seen;
 use super::size::UsualSize;
-use super::specialists::{Context, FOR_LONG_HUNTS, SPECIALISTS};
-use super::states::Fields;
+use super::specialists::{Context, SPECIALISTS};
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
@@ -26,8 +25,11 @@ const RUNS_BEFORE_MUTATIONS: u64 = 4;
 /// after this many runs of the whole hunt, and ever fewer later.
 const RUNS_AT_HALF_RANDOM: u32 = 30;
 
-/// Abstract states cost time to read and seldom lead to a shallow bug, so they wait for so many runs.
-const RUNS_BEFORE_STATES: u64 = 500;
+/// A process takes its runs to stand for those of at most so many others. In a wider hunt, it would give
+/// up on each feature and lead after one try.
+const PROCESSES_MAX: u64 = 64;
+/// A lesson may claim any count, and no product of counts and costs may overflow.
+const RUNS_MAX: u64 = 1 << 20;
 
 /// A plan that is about to run. The search loop may change its `calm_for`, and nothing else.
 pub(super) struct Candidate {
@@ -68,7 +70,6 @@ pub(super) struct Strategy {
     catalog: Catalog,
     rng: Rng,
     features: FeatureMap,
-    fields: Fields,
     leads: Leads,
     /// The profile's, and then its variants'.
     families: Vec<Family>,
@@ -76,8 +77,8 @@ pub(super) struct Strategy {
     /// A running mean of what a turn costs, in events.
     usual_cost: u64,
     runs: u64,
-    /// The hunt's processes have made at least so many runs between them.
-    pub hunt_runs: u64,
+    /// The hunt's processes have made about so many runs between them.
+    hunt_runs: u64,
 }
 
 impl Strategy {
@@ -94,7 +95,6 @@ impl Strategy {
             usual_size: UsualSize::new(&rules, &catalog),
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
-            fields: Fields::default(),
             leads: Leads::default(),
             runs: 0,
             hunt_runs: 0,
@@ -102,6 +102,12 @@ impl Strategy {
             catalog,
             rng,
         }
+    }
+
+    pub fn set_hunt_runs(&mut self, runs: u64) {
+        self.hunt_runs = runs;
+        let elsewhere = (runs.saturating_sub(self.runs) / self.runs.max(1)).min(PROCESSES_MAX);
+        (self.features.runs_elsewhere, self.leads.runs_elsewhere) = (elsewhere, elsewhere);
     }
 
     /// A plan from the family and the specialist whose turn it is.
@@ -131,17 +137,15 @@ impl Strategy {
     /// If the specialist has nothing to work on, its turn is spent on a random plan, which may give
     /// it something.
     fn take_turn(&mut self) -> (Plan, Turn) {
-        let (hunt_runs, is_long_hunt) = (self.hunt_runs.max(self.runs), self.is_long_hunt());
+        let hunt_runs = self.hunt_runs.max(self.runs);
         let Strategy { rules, catalog, rng, features, families, runs, usual_cost, .. } = self;
         let enabled = (0..families.len()).filter(|&it| families[it].share > 0);
         let place = |&it: &usize| families[it].spent.place(*usual_cost, families[it].share);
         let family = enabled.min_by_key(place).unwrap_or(0);
         let early = u64::from(RUNS_AT_HALF_RANDOM);
         let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + hunt_runs) < early;
-        let specialist = families[family]
-            .specialists
-            .next(*usual_cost, is_long_hunt)
-            .filter(|_| family > 0 || !is_random);
+        let specialist =
+            families[family].specialists.next(*usual_cost).filter(|_| family > 0 || !is_random);
         let (rules, features) = match family.checked_sub(1) {
             Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
             None => (&*rules, features),
@@ -151,11 +155,6 @@ impl Strategy {
         let made_by = specialist.filter(|_| plan.is_some());
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
         (plan, Turn { family, specialist, made_by, shared_by: 1 })
-    }
-
-    fn is_long_hunt(&self) -> bool {
-        let named = self.rules.guided.shares.get(FOR_LONG_HUNTS);
-        named.map_or(self.hunt_runs.max(self.runs) >= RUNS_BEFORE_STATES, |&share| share > 0)
     }
 
     fn charge(&mut self, turn: Turn, events: u64) {
@@ -199,7 +198,6 @@ impl Strategy {
     ) -> Result<(Outcome, RunFeatures), PlanError> {
         let mut signals = self.rules.guided.signals.clone();
         signals.retain(|&signal| signal != Signal::Removed);
-        signals.retain(|&signal| signal != Signal::Facts || self.is_long_hunt());
         let (plan, idle_gap) = (&candidate.plan, reaction_time(&self.rules) / 8);
         let mut extractor = Extractor::new(watcher, &self.catalog, &signals, plan, idle_gap);
         extractor.list_visits(std::mem::take(&mut self.features.census.is_due));
@@ -218,31 +216,49 @@ impl Strategy {
         Ok((outcome, seen))
     }
 
-    /// Learns from a run that passed. Returns the features that no earlier run had shown. The
+    /// Learns from a run that passed. Returns what no earlier run had shown, the most telling first. The
     /// corpus keeps a plan for the sake of these, so each must mean the same in every build.
-    pub fn learn(&mut self, candidate: Candidate, mut seen: RunFeatures, _: &Outcome) -> Vec<u64> {
+    pub fn learn(&mut self, candidate: Candidate, seen: RunFeatures) -> Vec<Seen> {
         self.runs += 1;
-        let plan = Rc::new(candidate.plan);
+        let (plan, mut new) = (Rc::new(candidate.plan), Vec::new());
         if candidate.follows_lead {
             self.leads.charge(seen.cost / self.usual_cost, &seen.leads);
         }
         for (symptom, moment) in seen.leads {
             let run = Entry::new(&plan, moment, Detail::None, seen.cost);
-            self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
+            let nth = self.leads.add(symptom, run, !candidate.follows_lead, &mut self.rng);
+            new.extend(nth.map(|nth| Seen::Lead { symptom, nth, moment, events: seen.cost }));
         }
         self.features.cues.add(seen.cues);
         self.features.sites.add(seen.sites);
         self.features.settled = seen.settled;
-        seen.hits.extend(seen.trail.into_iter().flat_map(|trail| trail.finish(&mut self.fields)));
-        let new = self.features.add(&plan, seen.hits, &mut self.rng);
+        let mut hits = self.features.add(&plan, seen.hits, &mut self.rng);
+        // A new feature is worth less the more of its kind there are.
+        hits.sort_by_key(|hit| self.features.count(hit.signal));
         if let Some(Turn { family, specialist: Some(specialist), .. }) = candidate.turn {
-            // A new feature is worth less the more of its kind there are.
-            let worth =
-                |&(signal, _): &(Signal, u64)| 1_000_000 / (100 + self.features.count(signal));
-            let reward = new.iter().map(worth).max().unwrap_or(0) as u64;
+            let worth = |hit: &Hit| 1_000_000 / (100 + self.features.count(hit.signal));
+            let reward = hits.first().map_or(0, worth) as u64;
             self.families[family].specialists.reward(specialist, reward);
         }
-        new.into_iter().map(|(_, id)| id).collect()
+        new.extend(hits.into_iter().map(Seen::Feature));
+        new
+    }
+
+    /// Learns what another process's run of this plan showed, as about so many runs have by now.
+    pub fn learn_lesson(&mut self, plan: Plan, seen: Vec<Seen>, runs: u64) {
+        let plan = Rc::new(plan);
+        for seen in seen {
+            match seen {
+                Seen::Feature(hit) if self.rules.guided.signals.contains(&hit.signal) => {
+                    self.features.add_new(&plan, &hit, runs.clamp(1, RUNS_MAX));
+                }
+                Seen::Feature(_) => {}
+                Seen::Lead { symptom, moment, events, .. } => {
+                    let run = Entry::new(&plan, moment, Detail::None, events);
+                    self.leads.add(symptom, run, true, &mut self.rng);
+                }
+            }
+        }
     }
 
     /// What each specialist has earned, by name, for a later search to start from.

@@ -212,7 +212,7 @@ pub(crate) struct GuidedRules {
 ///
 /// Several are made of *markers*. A marker is a probe, the shape of a log line, a kind of message,
 /// a role that was gained or a boot, when it comes on a node that has not had it lately.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Signal {
     /// A node had a marker for the first or second time, or got a stale message of some kind.
@@ -238,8 +238,6 @@ pub(crate) enum Signal {
     CallSites,
     /// Some step of the runbook brought a marker that its run had not shown outside a step.
     Steps,
-    /// The run came to rest with some facts about the nodes' statuses, such as one being ahead.
-    Facts,
 }
 
 impl Rules {

@@ -5,6 +5,7 @@
 //! step ends it. So what a plan has set up lasts, and phases follow each other in order.
 
 use super::{Mutator, is_event};
+use crate::profile::Rules;
 use reprise_plan::FaultKind::{self, *};
 use reprise_plan::{Action, Burst, Chance, CrashPoint, Fault, NodeId, Pick, Plan, Span, Target};
 
@@ -17,25 +18,17 @@ const MORE_STEPS_PERCENT: u32 = 62;
 const STEPS_MAX: u64 = 12;
 /// The share of mutations that begin by making the cluster forget something.
 const FORGET_PERCENT: u32 = 25;
+/// One stretch of load leaves enough of the profile's bursts for so many.
+const LOADS_PER_PLAN: u32 = 3;
 const ABSENCES: [FaultKind; 4] = [Crash, PowerLoss, Partition, Pause];
 const LOST_DISKS: [FaultKind; 3] = [Wipe, Rollback, Spare];
 
 /// A bit for each node.
-pub(crate) type Nodes = u32;
-
-/// What is known of the nodes at the moment from which steps go on. It may be nothing.
-#[derive(Default)]
-pub(crate) struct Standing {
-    /// Each set of nodes that have a fact which the others lack.
-    pub classes: Vec<Nodes>,
-    /// Each set of nodes that alone know something, and a time when none of them did.
-    pub witnesses: Vec<(Nodes, Span)>,
-}
+type Nodes = u32;
 
 /// Adds steps to a plan.
 pub(crate) struct Stepper<'a> {
     mutator: Mutator<'a>,
-    standing: &'a Standing,
     now: Span,
 }
 
@@ -87,7 +80,7 @@ fn can_be_open(fault: &Fault) -> bool {
 
 impl<'a> Stepper<'a> {
     /// Keeps what the plan has done before `now`. What is in force then is open.
-    pub fn new(mut mutator: Mutator<'a>, now: Span, standing: &'a Standing) -> Stepper<'a> {
+    pub fn new(mut mutator: Mutator<'a>, now: Span) -> Stepper<'a> {
         let brief = mutator.reaction_time() / 12;
         mutator.keep_until(now.saturating_sub(INSTANT));
         for fault in mutator.plan.faults.iter_mut().filter(|fault| can_be_open(fault)) {
@@ -95,7 +88,7 @@ impl<'a> Stepper<'a> {
                 fault.lasts = OPEN;
             }
         }
-        Stepper { mutator, standing, now }
+        Stepper { mutator, now }
     }
 
     /// Takes at least `least` steps, and then begins the calm.
@@ -181,13 +174,10 @@ impl<'a> Stepper<'a> {
         nodes.iter().take(count as usize).fold(0, |picked, node| picked | 1 << node.0)
     }
 
-    /// Nodes that have a fact in common or, if no facts are known, a fault. Or else all the others.
+    /// Nodes that have a fault in common, or else all the others.
     fn class(&mut self) -> Nodes {
         let Mutator { plan, rng, .. } = &mut self.mutator;
-        let class = match rng.pick(&self.standing.classes) {
-            Some(&class) => class,
-            None => rng.pick(&plan.faults).map_or(0, named_by),
-        };
+        let class = rng.pick(&plan.faults).map_or(0, named_by);
         if rng.percent(30) { !class } else { class }
     }
 
@@ -383,13 +373,10 @@ impl<'a> Stepper<'a> {
         self.replace_disks(nodes, self.back_to(loss.at))
     }
 
-    /// Removes each witness of something that the other nodes have missed, and brings those back. If
-    /// no facts are known, the witnesses are those that stayed when the others left.
+    /// Removes the nodes that stayed when others left, and so each witness of what those have missed.
+    /// Then it brings those back.
     fn forget(&mut self) -> Option<()> {
-        let (witnesses, since) = match self.mutator.rng.pick(&self.standing.witnesses) {
-            Some(&known) => known,
-            None => self.earlier_fault(Some(&ABSENCES)).map(|left| (self.present(), left.at))?,
-        };
+        let (since, witnesses) = (self.earlier_fault(Some(&ABSENCES))?.at, self.present());
         (witnesses != self.all()).then_some(())?;
         if self.mutator.rng.percent(75) {
             self.end(|fault| fault.action.kind() != Spare && named_by(fault) & !witnesses != 0);
@@ -420,6 +407,23 @@ impl Mutator<'_> {
         let has_room = self.plan.workload.bursts.len() < bursts.count.high as usize;
         let burst = Burst::new(at, lasts, rate.min(rate_max.into()) as u32);
         has_room.then(|| self.plan.workload.bursts.push(burst))
+    }
+
+    /// Adds as many operations as `load` has, and as evenly as the profile allows.
+    pub fn add_load_like(&mut self, load: Burst) {
+        let Rules { bursts, load_windows: windows, .. } = self.rules();
+        let is_modest = windows.percent > 0 && load.rate <= windows.rate.high;
+        let longest = if is_modest { windows.lasts.high } else { bursts.lasts.high };
+        let pieces = load.lasts.as_micros().div_ceil(longest.as_micros().max(1));
+        let pieces = pieces.min((bursts.count.high / LOADS_PER_PLAN).max(1).into());
+        for piece in (0..pieces).filter(|_| load.rate > 0) {
+            let (at, lasts) = (load.at + load.lasts * piece / pieces, load.lasts / pieces);
+            if is_modest && lasts <= longest {
+                self.plan.workload.bursts.push(Burst::new(at, lasts, load.rate));
+            } else {
+                self.add_operations(at, (load.operations() as u64).div_ceil(pieces));
+            }
+        }
     }
 
     /// Ends every fault by the calm. One that is longer than the profile allows is renewed, unless it
