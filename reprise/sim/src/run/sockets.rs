@@ -101,9 +101,12 @@ impl Simulation<'_, '_> {
         if let (_, Some(peer)) = self.world.parties(id) {
             self.describe_stream(peer, queued);
         }
-        if self.world.recorder.options.is_some()
-            && let Some(words) = self.world.describe_arrival(id, &queued.bytes)
-        {
+        let words = match flow {
+            _ if self.world.recorder.options.is_none() => None,
+            Flow::Close => self.world.describe_close(id),
+            _ => self.world.describe_arrival(id, &queued.bytes),
+        };
+        if let Some(words) = words {
             self.world.recorder.describe(|event| event.detail = words);
         }
     }

@@ -16,6 +16,8 @@ struct Connection {
     conversation: Box<dyn Conversation>,
     /// The writes that have not wholly arrived: those to the caller, and those from it.
     in_flight: [VecDeque<Write>; 2],
+    /// The words for the latest write to the caller, unless the caller has written since.
+    last_reply: Option<String>,
 }
 
 struct Write {
@@ -30,15 +32,22 @@ impl World<'_> {
     pub(super) fn describe_write(&mut self, socket: SocketId, bytes: &[u8]) -> Option<String> {
         let begin = self.hooks.machines.conversation.filter(|_| !bytes.is_empty())?;
         let caller = self.caller_of(socket)?;
-        let connection = self
-            .conversations
-            .0
-            .entry(caller)
-            .or_insert_with(|| Connection { conversation: begin(), in_flight: Default::default() });
+        let connection = self.conversations.0.entry(caller).or_insert_with(|| Connection {
+            conversation: begin(),
+            in_flight: Default::default(),
+            last_reply: None,
+        });
         let words = connection.conversation.describe(caller == socket, bytes)?;
+        connection.last_reply = (caller != socket).then(|| words.clone());
         let write = Write { bytes: bytes.iter().copied().collect(), words: words.clone() };
         connection.in_flight[usize::from(caller == socket)].push_back(write);
         Some(words)
+    }
+
+    /// A reply may end only with its connection, so the caller's end says which that was.
+    #[cold]
+    pub fn describe_close(&self, socket: SocketId) -> Option<String> {
+        Some(format!("after {}", self.conversations.0.get(&socket)?.last_reply.as_ref()?))
     }
 
     /// The words for the writes that these bytes are part of.
