@@ -32,7 +32,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
 - [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
-- [Explaining what the servers did](explaining-executables.md)
+- [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
@@ -68,6 +68,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [What a hunt of executables costs](cost-of-executables.md)
 - [Fewer restarts of a run](fewer-restarts.md)
+- [Small savings in a run](small-savings-in-a-run.md)
+- [Compiling less before the first hunt](a-quick-start.md)
 
 ## Hunting
 

@@ -1,0 +1,19 @@
+# Compiling less before the first hunt
+
+From a fresh clone, `cargo reprise hunt` compiled for about 30 core-minutes before it searched, and the driver was 238 MB. The goal is 12 core-minutes, with a hunt that is no slower.
+
+Most of that was the driver, fully optimised and with line tables. Over half of its crates come only with the farm, and runs happen in its children anyway.
+
+| Option | Result |
+|---|---|
+| Move the coordinator into a second program | Not built. The documented commands must keep their names, so the driver would have to find or compile that program. |
+| **A profile for `cargo reprise` that optimises only a few crates** | Chosen. The driver takes 5.9 core-minutes, and the store's simulation 7.0, both on a machine with twice as many busy threads as cores. |
+
+The driver's own CPU time, apart from its children's, in one trial each on that machine:
+
+| | Release profile | `driver` profile |
+|---|--:|--:|
+| `build`, with nothing to compile | 0.32 s | 0.59 s |
+| `hunt --budget 60` | 0.62 s | 0.98 s |
+
+So the driver takes 1.6% of a hunt, and not 1%. A farm's coordinator should still come from `cargo build --release`, which now leaves out the driver's line tables.
