@@ -33,9 +33,10 @@ fn matches(pattern: &Option<String>, line: &str, node: NodeId) -> bool {
         alternative.split('*').try_fold(line, |rest, part| Some(rest.split_once(part)?.1)).is_some()
     };
     pattern.as_ref().is_some_and(|pattern| match pattern.contains('{') {
-        true => crate::pack::fill_placeholders(pattern, node, Some(first_address(node)), &[])
-            .split('|')
-            .any(is_in_line),
+        true => {
+            let address = pattern.contains("{address}").then(|| first_address(node));
+            crate::pack::fill_placeholders(pattern, node, address, &[]).split('|').any(is_in_line)
+        }
         false => pattern.split('|').any(is_in_line),
     })
 }
