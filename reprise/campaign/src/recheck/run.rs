@@ -100,7 +100,10 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
         if is_beside_the_point || is_ignored || self.recheck.reproduced_as.is_some() {
             self.recheck.error = None;
             match base.is_some() && !is_beside_the_point {
-                true => self.recheck.backlog.retain(|name| !is_answered_for(name)),
+                true => self
+                    .recheck
+                    .backlog
+                    .retain(|name| !is_answered_for(name) && !task.is_the_teams(name)),
                 // With no base, more failures would tell nothing of a bug that is still there.
                 false => self.recheck.backlog = Backlog::default(),
             }

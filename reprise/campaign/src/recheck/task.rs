@@ -64,6 +64,9 @@ pub enum FailureSource {
     Inherited,
     /// Nothing more is known than that this build has failed them.
     Build(BuildId),
+    /// This build of a followed branch has. They are the whole team's, and a gate runs only a sample of them
+    /// while their bug is still there.
+    Followed(BuildId),
 }
 
 impl FailureSource {
@@ -178,9 +181,13 @@ impl RecheckTask {
     pub(super) fn is_answered_for(&self, occurrence: &str, base: &BuildId) -> bool {
         match self.sources.get(occurrence) {
             Some(FailureSource::Inherited) => true,
-            Some(FailureSource::Build(build)) => build == base,
+            Some(FailureSource::Build(build) | FailureSource::Followed(build)) => build == base,
             None => false,
         }
+    }
+
+    pub(super) fn is_the_teams(&self, occurrence: &str) -> bool {
+        matches!(self.sources.get(occurrence), Some(FailureSource::Followed(_)))
     }
 
     /// Takes in the user's own fix, which has passed all its failures.

@@ -1,13 +1,15 @@
 //! A gate as one job of the farm's, which CI submits and may leave.
 
 use crate::cluster::Cluster;
-use crate::workdir::{list, text, wait_until};
+use crate::workdir::{list, number, text, wait_until};
 use reprise_farm::api::{Client, GateStage};
 use serde_json::Value;
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 on_both_databases! {
     the_farm_gives_a_verdict_after_its_submitter_has_left,
+    each_recorded_failure_of_an_author_needs_a_receipt_however_many_there_are,
 }
 
 const OLD: &str = "0..5000/1/fresh_reads/stale/A reply is old.";
@@ -56,6 +58,59 @@ fn the_farm_gives_a_verdict_after_its_submitter_has_left(cluster: Cluster) {
         "{new:#}"
     );
     cluster.json(0, "farm audit");
+}
+
+/// Has a branch record more failures than one recheck has room for. Returns a gate's options, with which it
+/// meets none by itself, and the lot of a late one.
+fn record_many_failures(cluster: &Cluster, options: &str) -> (String, u64) {
+    let first = cluster.workdir.plant("first", &["0..9900/1/fresh_reads/stale/It is old."]);
+    let crashes = "faults.crash = { percent = 100, every = '40ms', lasts = '1ms' }";
+    cluster
+        .workdir
+        .write("large.toml", &format!("{}\n{crashes}", cluster.workdir.read("lots.toml")));
+    let first = first.replace("lots.toml", "large.toml");
+    cluster.json(1, &format!("hunt {first} --seeds 0..300 --no-shrink {options} --state first"));
+    let find =
+        |from, lots: Range<u64>| (from..).find(|&seed| lots.contains(&cluster.workdir.lot(seed)));
+    let [quiet, late] = [find(0, 9_900..10_000), find(280, 100..9_900)].map(Option::unwrap);
+    (format!("--base ./base --seeds {quiet}..{}", quiet + 1), cluster.workdir.lot(late))
+}
+
+fn stale(lots: Range<u64>, words: &str) -> String {
+    format!("{lots:?}/1/fresh_reads/stale/{words}")
+}
+
+fn each_recorded_failure_of_an_author_needs_a_receipt_however_many_there_are(cluster: Cluster) {
+    let _workers = ["east", "west"].map(|name| cluster.work(name));
+    let (options, lot) = record_many_failures(&cluster, "");
+    let [below, above] = [0..lot, lot + 1..9_900].map(|lots| stale(lots, "It is old."));
+    let new = stale(lot..lot + 1, "A cache has kept a reply for too long.");
+    let gate = |status, name: &str, bugs: &[&str]| {
+        let plant =
+            |name, bugs| cluster.workdir.plant(name, bugs).replace("lots.toml", "large.toml");
+        let (_, head) = (plant("base", &[&below, &above]), plant(name, bugs));
+        cluster.json(status, &format!("hunt {head} {options} --state of-{name}"))
+    };
+    let passed = gate(0, "harmless", &[&below, &above]);
+    let name = text(&passed["campaign"]).parse().unwrap();
+    let recheck = client(&cluster).results(name).unwrap().rechecks.remove(0);
+    assert!(!recheck.remaining[0].stored.is_empty() && recheck.remaining[0].count > 280);
+    assert_eq!(gate(1, "buggy", &[&below, &above, &new])["findings"][0]["origin"], "introduced");
+}
+
+#[test]
+fn a_followers_gate_runs_only_a_sample_of_mains_failures_while_their_bug_is_there() {
+    let cluster = Cluster::on_sqlite();
+    let _workers = ["east", "west"].map(|name| cluster.work(name));
+    let clean = cluster.workdir.plant("clean", &[]);
+    cluster.json(0, &format!("hunt {clean} --branch main --commit aaaaaaa --follow --seeds 0..1"));
+    let (options, _) =
+        record_many_failures(&cluster, "--branch main --commit bbbbbbb --parent aaaaaaa");
+    let bug = stale(0..9_899, "It is old.");
+    let [_, head] = ["base", "head"].map(|name| cluster.workdir.plant(name, &[&bug]));
+    let head = head.replace("lots.toml", "large.toml");
+    let passed = cluster.json(0, &format!("hunt {head} {options} --state gate"));
+    assert!((1..=64).contains(&number(&passed["rechecks"][0]["rerun"])), "{passed:#}");
 }
 
 #[test]

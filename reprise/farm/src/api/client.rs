@@ -105,8 +105,10 @@ impl Client {
     pub fn export(&self, campaign: FarmId) -> Result<Import, Error> {
         let mut import: Import = self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)?;
         // Runs that have failed since are left for the next copy.
-        let listed: BTreeSet<_> = import.findings.iter().flat_map(|(_, seeds)| seeds).collect();
-        let mut from = (import.tally.totals.guided.failed > 0).then_some(0);
+        let rechecked = import.rechecks.iter().flat_map(|recheck| &recheck.remaining);
+        let mut listed = BTreeSet::from_iter(rechecked.flat_map(|runs| &runs.stored));
+        let mut from = (import.tally.totals.guided.failed > 0 || !listed.is_empty()).then_some(0);
+        listed.extend(import.findings.iter().flat_map(|(_, seeds)| seeds));
         while let Some(first) = from {
             let page: BTreeMap<Seed, Plan> =
                 self.get(&format!("/campaigns/{campaign}/plans/{first}"), Load::Bulk)?;

@@ -206,6 +206,14 @@ CREATE TABLE plans (
     PRIMARY KEY (campaign, seed)
 );
 
+-- The plans of a gate's rechecks that still fail, and for which `rechecks` has no room.
+CREATE TABLE recheck_plans (
+    campaign BIGINT NOT NULL,
+    id       BIGINT NOT NULL,
+    plan     TEXT NOT NULL,
+    PRIMARY KEY (campaign, id)
+);
+
 -- Each way in which a campaign's seeds failed, with one such failure in full. Its `plan` is
 -- `null` until a worker has supplied it. A type has no failure if all of its seeds have since ended
 -- in another way too.

@@ -24,5 +24,6 @@ mod server_settings;
 mod shares;
 mod store;
 mod tls;
+mod turns;
 mod undone;
 mod upgrade;

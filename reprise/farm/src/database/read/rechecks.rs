@@ -391,8 +391,14 @@ pub(super) fn sampled_task(
     let best = all.iter().copied().min_by_key(rank).into_iter().chain(searched);
     let Some(mut task) = RecheckTask::of(&records.in_full(best)?) else { return Ok(None) };
     task.seen_on = all.iter().map(|brief| (brief.build_id.clone(), brief.summary.seeds)).collect();
+    let query = "SELECT id FROM campaigns JOIN followed USING (system, branch) WHERE id = ANY($1)";
+    let ids = Vec::from_iter(all.iter().map(|brief| i64::from(brief.summary.campaign.0)));
+    let followed = BTreeSet::<FarmId>::from_iter(records.sql.rows(query, values![ids])?);
     let source = |brief: &Brief| match brief.summary.inherited {
         true => FailureSource::Inherited,
+        false if followed.contains(&brief.summary.campaign) => {
+            FailureSource::Followed(brief.build_id.clone())
+        }
         false => FailureSource::Build(brief.build_id.clone()),
     };
     task.sources = all.iter().map(|brief| (brief.name.clone(), source(brief))).collect();

@@ -107,11 +107,12 @@ impl Database {
         })
     }
 
-    /// A page of the plans of a campaign's failing short runs: those with the next IDs from `from`
+    /// A page of the plans of a campaign's failing short runs and rechecks: those with the next IDs from `from`
     /// on. Every such ID has its top bit set.
     pub fn plans(&self, id: FarmId, from: Seed) -> Result<BTreeMap<Seed, Plan>, Error> {
         let query = "SELECT seed, plan FROM plans WHERE campaign = $1 AND seed >= $2
-                     ORDER BY seed LIMIT $3";
+                     UNION ALL SELECT id, plan FROM recheck_plans WHERE campaign = $1 AND id >= $2
+                     ORDER BY 1 LIMIT $3";
         let from = Seed(from.0.max(1 << 63));
         let rows = self.pool.read(|sql| sql.rows(query, values![id, from, PLANS_PER_PAGE]))?;
         Ok(rows.into_iter().map(|(id, Json(plan))| (id, plan)).collect())
@@ -120,8 +121,9 @@ impl Database {
     /// The size of that page.
     pub fn plans_bytes(&self, id: FarmId, from: Seed) -> Result<u64, Error> {
         let query = "SELECT CAST(coalesce(sum(bytes), 0) AS BIGINT) FROM (
-                 SELECT octet_length(plan) AS bytes FROM plans WHERE campaign = $1 AND seed >= $2
-                 ORDER BY seed LIMIT $3) AS page";
+                 SELECT seed, octet_length(plan) AS bytes FROM plans WHERE campaign = $1 AND seed >= $2
+                 UNION ALL SELECT id, octet_length(plan) FROM recheck_plans WHERE campaign = $1 AND id >= $2
+                 ORDER BY 1 LIMIT $3) AS page";
         let from = Seed(from.0.max(1 << 63));
         self.pool.ask(|sql| sql.one(query, values![id, from, PLANS_PER_PAGE]))
     }

@@ -13,10 +13,13 @@ use crate::database::sql::{Json, Sql, values};
 use crate::database::state::{Job, JobKind, Progress};
 use crate::database::{Database, Error, tracking};
 use reprise_campaign::Recheck;
-use reprise_campaign::recheck::Backlog;
+use reprise_campaign::guided::failure_id;
+use reprise_campaign::recheck::{Backlog, Remaining};
 use reprise_driver::triage::FindingId;
 use reprise_plan::Catalog;
 
+/// As many as a campaign may have failing short runs.
+const STORED_PLANS_MAX: usize = 100_000;
 /// The error of a recheck that has no job yet. Its row is found by this text.
 const POSTPONED: &str = "its turn has not come";
 
@@ -202,7 +205,7 @@ impl Transaction<'_> {
             None => recheck.clone(),
             Some(mut whole) if whole.backlog.has_parts() => {
                 whole.add_part(recheck.clone());
-                whole.remaining.iter_mut().for_each(|runs| drop(runs.take_excess_plans()));
+                whole.remaining.iter_mut().for_each(|runs| self.store_excess_plans(campaign, runs));
                 whole
             }
             Some(other) => other.merged(recheck.clone()),
@@ -214,6 +217,19 @@ impl Transaction<'_> {
             self.save_recheck(campaign, seen_in, merged);
         }
         Ok(())
+    }
+
+    /// Each of them needs a receipt, so a gate whose plans are dropped cannot pass.
+    fn store_excess_plans(&mut self, campaign: FarmId, runs: &mut Remaining) {
+        let room = STORED_PLANS_MAX.saturating_sub(runs.stored.len());
+        for (_, plan) in runs.take_excess_plans().into_iter().take(room) {
+            let id = failure_id(&plan);
+            runs.stored.push(id);
+            self.sql.change(
+                "INSERT INTO recheck_plans VALUES ($1, $2, $3) ON CONFLICT DO NOTHING",
+                values![campaign, id, Json(&plan)],
+            );
+        }
     }
 
     fn recorded_recheck(

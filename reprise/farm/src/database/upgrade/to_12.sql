@@ -54,3 +54,11 @@ CREATE TABLE planted (
     system TEXT PRIMARY KEY,
     bugs   TEXT NOT NULL
 );
+
+DROP TABLE IF EXISTS recheck_plans;
+CREATE TABLE recheck_plans (
+    campaign BIGINT NOT NULL,
+    id       BIGINT NOT NULL,
+    plan     TEXT NOT NULL,
+    PRIMARY KEY (campaign, id)
+);
