@@ -9,6 +9,7 @@ The arguments are builds' files, as `reprise build` prints them. See docs/result
 """
 
 import argparse
+import contextlib
 import json
 import os
 import resource
@@ -18,7 +19,7 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any, Self
 
@@ -134,7 +135,7 @@ def gates(farm: Farm, options: argparse.Namespace) -> None:
 
 
 def crowd(farm: Farm, options: argparse.Namespace) -> None:
-    """Useful work is the CPU time of runs. A campaign starves while that does not grow."""
+    """Useful work is the CPU time of runs, over that of the workers and their idle time. A campaign starves while that does not grow."""
     users = [f"user-{number}" for number in range(options.users * farm.cores)]
     tokens = threading.Semaphore(4)
 
@@ -154,14 +155,15 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
             act(thread)
     began, first, starved = time.time(), {status["id"]: status for status in farm.get("campaigns")}, 0.0
     last = {name: (began, status) for name, status in first.items()}
-    while time.time() - began < options.seconds:
-        time.sleep(0.5)
-        for status in farm.get("campaigns"):
-            since, known = last.get(status["id"], (0.0, {}))
-            if known and not known["ending"]:
-                starved = max(starved, time.time() - since)
-                last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
-    offered = farm.cores * (time.time() - began)
+    with Usage(farm) as usage:
+        while time.time() - began < options.seconds:
+            time.sleep(0.5)
+            for status in farm.get("campaigns"):
+                since, known = last.get(status["id"], (0.0, {}))
+                if known and not known["ending"]:
+                    starved = max(starved, time.time() - since)
+                    last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
+    offered = usage.cpu / (1 - usage.idle)
 
     def gained(of: Callable[[Json], float]) -> float:
         return sum(of(status) - of(first[name]) for name, (_, status) in last.items())
@@ -169,6 +171,7 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
     show(
         users=len(users),
         useful=gained(lambda status: seconds(status["cpu"])) / offered,
+        idle=usage.idle,
         starved_seconds=starved,
         short_runs_a_core_second=gained(lambda status: status["guided_runs"]) / offered,
         seeds_a_core_second=gained(lambda status: status["seeds_checked"]) / offered,
@@ -177,45 +180,66 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
 
 
 def follow(farm: Farm, options: argparse.Namespace) -> None:
-    """A core is idle while the kernel charges it to no process of the workers'."""
     farm.follow(options.builds[0], *options.more)
-    workers = farm.worker_processes
     time.sleep(10)
-    began, before, recorded = time.time(), cpu_of(workers), recorded_cpu(farm)
-    time.sleep(options.seconds)
-    offered, hunts = farm.cores * (time.time() - began), farm.get("campaigns")
-    show(
-        idle=1 - (cpu_of(workers) - before) / offered,
-        useful=(recorded_cpu(farm) - recorded) / offered,
-        failures_recorded=sum(status["seeds_failed"] for status in hunts),
-        endings=[status["ending"] for status in hunts],
-    )
+    with Usage(farm) as usage:
+        time.sleep(options.seconds)
+    hunts = farm.get("campaigns")
+    failures = sum(status["seeds_failed"] for status in hunts)
+    show(idle=usage.idle, failures_recorded=failures, endings=[status["ending"] for status in hunts])
+
+
+class Usage:
+    """A core is idle while its worker has no thread that runs or waits for a processor.
+
+    So other load on the machine does not count as idleness."""
+
+    def __init__(self, farm: Farm) -> None:
+        self.farm = farm
+        self.samples: list[float] = []
+        self.is_over = threading.Event()
+        self.sampler = threading.Thread(target=self.sample)
+        self.idle = self.cpu = 0.0
+
+    def __enter__(self) -> Self:
+        self.cpu = -cpu_of(self.farm.worker_processes)
+        self.sampler.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.is_over.set()
+        self.sampler.join()
+        self.cpu += cpu_of(self.farm.worker_processes)
+        self.idle = sum(self.samples) / len(self.samples)
+
+    def sample(self) -> None:
+        cores = self.farm.cores // self.farm.workers
+        while not self.is_over.wait(0.05):
+            for worker in self.farm.worker_processes:
+                # A busy core's processes take turns, and the one that runs may be missed.
+                busy = max(sum(fields[0] == "R" for fields in stats_of(worker, "task/*/stat")) for _ in range(3))
+                self.samples.append(max(0, 1 - busy / cores))
+
+
+def stats_of(process: int, pattern: str) -> Iterator[list[str]]:
+    """The fields of these `stat` files, for a process and its descendants."""
+    folder = Path(f"/proc/{process}")
+    with contextlib.suppress(OSError):
+        yield from (path.read_text().rsplit(") ", 1)[1].split() for path in folder.glob(pattern))
+        for children in folder.glob("task/*/children"):
+            for child in children.read_text().split():
+                yield from stats_of(int(child), pattern)
+
+
+def cpu_of(processes: list[int]) -> float:
+    """With that of their descendants, living or dead."""
+    ticks = sum(int(field) for process in processes for fields in stats_of(process, "stat") for field in fields[11:15])
+    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def own_cpu() -> float:
     """That of the commands which have ended."""
     return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-
-
-def recorded_cpu(farm: Farm) -> float:
-    return sum(seconds(interval["cpu"]) for interval in farm.get("overview")["throughput"])
-
-
-def cpu_of(processes: list[int]) -> float:
-    """With that of their descendants, living or dead."""
-    total = 0.0
-    for process in processes:
-        try:
-            fields = Path(f"/proc/{process}/stat").read_text().rsplit(") ", 1)[1].split()
-            children = [
-                int(child)
-                for task in Path(f"/proc/{process}/task").iterdir()
-                for child in (task / "children").read_text().split()
-            ]
-        except OSError:
-            continue
-        total += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK") + cpu_of(children)
-    return total
 
 
 def main() -> None:

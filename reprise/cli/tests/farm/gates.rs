@@ -64,12 +64,12 @@ fn the_farm_gives_a_verdict_after_its_submitter_has_left(cluster: Cluster) {
 /// meets none by itself, and the lot of a late one.
 fn record_many_failures(cluster: &Cluster, options: &str) -> (String, u64) {
     let first = cluster.workdir.plant("first", &["0..9900/1/fresh_reads/stale/It is old."]);
-    let crashes = "faults.crash = { percent = 100, every = '40ms', lasts = '1ms' }";
+    let crashes = "faults.crash = { percent = 100, every = '20ms', lasts = '1ms' }";
     cluster
         .workdir
         .write("large.toml", &format!("{}\n{crashes}", cluster.workdir.read("lots.toml")));
     let first = first.replace("lots.toml", "large.toml");
-    cluster.json(1, &format!("hunt {first} --seeds 0..300 --no-shrink {options} --state first"));
+    cluster.json(1, &format!("hunt {first} --seeds 0..300 --no-shrink {options} --state earlier"));
     let find =
         |from, lots: Range<u64>| (from..).find(|&seed| lots.contains(&cluster.workdir.lot(seed)));
     let [quiet, late] = [find(0, 9_900..10_000), find(280, 100..9_900)].map(Option::unwrap);
@@ -94,7 +94,8 @@ fn each_recorded_failure_of_an_author_needs_a_receipt_however_many_there_are(clu
     let passed = gate(0, "harmless", &[&below, &above]);
     let name = text(&passed["campaign"]).parse().unwrap();
     let recheck = client(&cluster).results(name).unwrap().rechecks.remove(0);
-    assert!(!recheck.remaining[0].stored.is_empty() && recheck.remaining[0].count > 280);
+    let (stored, count) = (recheck.remaining[0].stored.len(), recheck.remaining[0].count);
+    assert!(stored > 0 && count > 280, "{stored} of {count}");
     assert_eq!(gate(1, "buggy", &[&below, &above, &new])["findings"][0]["origin"], "introduced");
 }
 
@@ -103,7 +104,7 @@ fn a_followers_gate_runs_only_a_sample_of_mains_failures_while_their_bug_is_ther
     let cluster = Cluster::on_sqlite();
     let _workers = ["east", "west"].map(|name| cluster.work(name));
     let clean = cluster.workdir.plant("clean", &[]);
-    cluster.json(0, &format!("hunt {clean} --branch main --commit aaaaaaa --follow --seeds 0..1"));
+    cluster.json(0, &format!("hunt {clean} --branch main --commit aaaaaaa --follow --budget 1"));
     let (options, _) =
         record_many_failures(&cluster, "--branch main --commit bbbbbbb --parent aaaaaaa");
     let bug = stale(0..9_899, "It is old.");

@@ -2,7 +2,7 @@
 
 use crate::farm::*;
 use reprise_farm::api::{End, Ending, Exchange, FarmId, Piece, Priority, Task};
-use reprise_farm::database::Error;
+use reprise_farm::database::{Error, Settings};
 use reprise_farm::fixtures::{FakeWorker, TestDatabase, fake, on_both_databases};
 use std::io::Cursor;
 use std::time::Duration;
@@ -407,14 +407,42 @@ fn an_older_database_gives_out_no_lease_or_campaign_again(database: TestDatabase
     assert_eq!(findings[0].finding.failure.symptom, "stale read");
 }
 
-#[test]
-#[should_panic(expected = "the build is sound")]
-fn known_issue_a_farm_whose_only_worker_is_broken_gives_up_a_good_build() {
-    let (farm, mut broken) = (Farm::on(TestDatabase::sqlite()), FakeWorker::new("broken", never));
+/// A farm with one worker, which has run a campaign and the canary, and then fails at the next campaign.
+fn lone_worker_in_trouble() -> (Farm, FakeWorker, FarmId) {
+    let settings = Settings { canary_every: Some(Duration::from_secs(600)), ..Settings::default() };
+    let (mut farm, mut workers) =
+        (Farm::with(TestDatabase::sqlite(), settings), fake_workers(1, never));
+    let first = farm.submit("ann", "0..1");
+    farm.finish(first, &mut workers);
+    (0..9).for_each(|_| farm.round(&mut workers));
+    farm.pass(Duration::from_secs(2));
     let id = farm.submit("ann", "0..20");
-    for _ in 0..2 {
-        fail_all_work(&farm, &mut broken);
-        farm.pass(Duration::from_secs(40));
+    fail_all_work(&farm, &mut workers[0]);
+    (farm, workers.remove(0), id)
+}
+
+#[test]
+fn a_farm_whose_only_worker_is_broken_keeps_a_good_build_for_half_an_hour() {
+    for (minutes, is_kept) in [(20, true), (35, false)] {
+        let (mut farm, mut broken, id) = lone_worker_in_trouble();
+        for _ in 0..minutes * 6 {
+            fail_all_work(&farm, &mut broken);
+            farm.pass(Duration::from_secs(10));
+            farm.grouper.step().unwrap();
+        }
+        assert!(!farm.db.overview().unwrap().canary.unwrap().healthy);
+        let ending = farm.finish(id, &mut fake_workers(3, never)).ending;
+        assert_eq!(ending == Some(Ending::Complete), is_kept, "{ending:?}");
     }
-    assert_eq!(farm.status(id).ending, None, "the build is sound");
+}
+
+#[test]
+fn a_build_is_soon_blamed_if_the_only_worker_can_run_the_canary() {
+    let (mut farm, worker, id) = lone_worker_in_trouble();
+    let mut workers = [worker];
+    for _ in 0..4 {
+        (0..3).for_each(|_| farm.round(&mut workers));
+        farm.pass(Duration::from_secs(10));
+    }
+    assert!(matches!(farm.status(id).ending, Some(Ending::Broken(_))));
 }

@@ -15,11 +15,15 @@ const TURN: Duration = Duration::from_secs(2);
 
 fn ten_users_for_each_core_all_have_turns_where_their_searches_are_parked(database: TestDatabase) {
     let (farm, mut workers) = (Farm::on(database), fake_workers(4, never));
+    farm.talk_to_all(&mut workers);
+    farm.pass(TURN);
     let submit = |user| farm.submit(&format!("user-{user}"), "0..100000000");
     let mut last_turns = BTreeMap::<FarmId, u32>::from_iter((0..40).map(|user| (submit(user), 0)));
     let (mut parked, mut cold) = (vec![BTreeSet::new(); 4], 0);
     for turn in 0..60 {
         for (worker, parked) in workers.iter_mut().zip(&mut parked) {
+            // A spot check would take a whole turn here.
+            worker.outbox.iter_mut().for_each(|piece| piece.spot_check = None);
             let exchange =
                 Exchange { searches: parked.iter().copied().collect(), ..worker.exchange() };
             worker.apply(farm.db.exchange(&[&exchange]).unwrap().remove(0));

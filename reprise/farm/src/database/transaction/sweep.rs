@@ -14,6 +14,10 @@ use std::time::Duration;
 const BROKEN_FOR_ALL: i64 = 3_000;
 /// The same, when there are others, or when a lone worker may be the one at fault.
 const BROKEN_FOR_SOME: i64 = 30_000;
+/// The same, when a lone worker has not run the canary either.
+const BROKEN_FOR_ONE: i64 = 1_800_000;
+/// How often the canary is tried again meanwhile.
+const CANARY_AGAIN: i64 = 60_000;
 const CANARY_TIMEOUT: i64 = 300_000;
 
 impl Database {
@@ -30,12 +34,15 @@ impl Database {
             let counts = sql.later(query, values![since]);
             Ok((read::open_campaigns(sql)?, silent.rows()?, counts.one()?))
         })?;
+        let of_users = open.iter().filter(|(_, progress)| progress.priority != Priority::Canary);
+        let troubles = of_users.filter_map(|(_, progress)| Some(progress.trouble.as_ref()?.0));
+        let doubted_since = troubles.max().filter(|_| workers == 1);
         let ledger = |sql: &mut Sql| sql.later("DELETE FROM ledger RETURNING entry", values![]);
         let (now, resumed) = self.transaction_with_queries(None, ledger, |tx, ledger| {
             tx.take_ledger(ledger)?;
             tx.farm.worker_counts = WorkerCounts { workers, machines, cores };
             tx.judge_canary()?;
-            tx.start_canary()?;
+            tx.start_canary(doubted_since)?;
             Ok((tx.now, tx.farm.resumed))
         })?;
         let is_due = |(id, progress): (FarmId, Progress)| {
@@ -100,13 +107,24 @@ impl Transaction<'_> {
                 self.sql.one(query, values![failed_workers, alive_since])?;
             let all = workers > 0 && workers >= self.farm.worker_counts.workers;
             let waited = self.now - since.max(self.farm.resumed);
-            if (all && workers >= 2 && waited >= BROKEN_FOR_ALL)
-                || ((all || sound_machines >= 3) && waited >= BROKEN_FOR_SOME)
-            {
+            let can_vouch = self.settings.canary_every.is_some()
+                && self.farm.proven.is_some()
+                && self.campaigns[&id].priority != Priority::Canary;
+            let patience = match all {
+                true if workers >= 2 => BROKEN_FOR_ALL,
+                true if can_vouch && !self.has_run_canary_since(since) => BROKEN_FOR_ONE,
+                false if sound_machines < 3 => continue,
+                _ => BROKEN_FOR_SOME,
+            };
+            if waited >= patience {
                 self.abandon(id, Ending::Broken(why))?;
             }
         }
         Ok(())
+    }
+
+    fn has_run_canary_since(&self, since: i64) -> bool {
+        self.farm.canary.is_some_and(|last| last.healthy && last.at >= since / 1000)
     }
 
     fn judge_canary(&mut self) -> Result<(), Error> {
@@ -127,13 +145,19 @@ impl Transaction<'_> {
         Ok(())
     }
 
-    /// The canary is one seed of a build that is known to run, with too little memory to pass.
-    fn start_canary(&mut self) -> Result<(), Error> {
+    /// The canary is one seed of a build that is known to run, with too little memory to pass. It also
+    /// tells whether a lone worker is sound, which has been `doubted_since` it failed at some build.
+    fn start_canary(&mut self, doubted_since: Option<i64>) -> Result<(), Error> {
         let farm = &self.farm;
         let (Some(every), Some(model)) = (self.settings.canary_every, farm.proven) else {
             return Ok(());
         };
-        let is_due = farm.canary.is_none_or(|last| self.now - last.at * 1000 >= millis(every));
+        let every = match doubted_since.filter(|&since| !self.has_run_canary_since(since)) {
+            Some(_) if farm.canary.is_some_and(|last| last.healthy) => 0,
+            Some(_) => CANARY_AGAIN.min(millis(every)),
+            None => millis(every),
+        };
+        let is_due = farm.canary.is_none_or(|last| self.now - last.at * 1000 >= every);
         if !is_due || farm.canary_running.is_some() || farm.worker_counts.workers == 0 {
             return Ok(());
         }
