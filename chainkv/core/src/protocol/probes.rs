@@ -12,7 +12,9 @@ use reprise_host::{Instant, NodeId, Span, sometimes};
 impl Protocol {
     /// A message has come from a peer, of whatever lineage.
     pub(crate) fn note_message(&mut self, from: NodeId, message: &Message) {
-        self.health.losses.received(from, message.traffic());
+        if let Some(traffic) = message.traffic() {
+            self.health.losses.received(from, traffic);
+        }
         let known = self.health.peers.latest(from).map(|(status, _)| status.boot);
         // A process that has taken another's place must not answer for it.
         if !matches!(message, Message::Ping { boot, .. } | Message::Pong { boot, .. } if Some(*boot) != known)
@@ -49,6 +51,8 @@ impl Protocol {
             self.ping(io, Span::ZERO, now);
         } else if let Some(waited) = waited.filter(|&waited| waited >= self.health.patience) {
             self.ping(io, waited, now);
+        } else if self.health.races_links(now) {
+            self.ping(io, TICK * 4, now);
         } else {
             self.health.lookout.abandon_heat();
             if let Some(waited) = waited {
@@ -69,21 +73,25 @@ impl Protocol {
 
     /// Pings come ever more rarely while all answer though a request has `waited`, or while too few do.
     fn ping(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
+        let longest =
+            if self.health.races_links(now) { self.health.trial_period } else { TICK * 2 };
         let lookout = &mut self.health.lookout;
-        let (heat, began) = lookout.open_heat(now);
+        let (number, began) = lookout.open_heat(now);
         let shortest = Span::millis(self.settings.slow_ms);
-        let lasts = (waited.max(now.since(began)) / 2).min(TICK * 2).max(shortest);
+        let lasts = (waited.max(now.since(began)) / 2).min(longest).max(shortest);
         lookout.is_hurried = waited <= shortest * 2;
-        let ping = Message::Ping { boot: self.me.boot, heat, missed: lookout.missed };
-        io.send_to_peers(self.health.peers.heard(now).map(|(node, _)| node), &ping);
+        let ping = Message::Ping { boot: self.me.boot, number, missed: lookout.missed };
+        let asked: NodeSet = self.health.peers.heard(now).map(|(node, _)| node).collect();
+        io.send_to_peers(asked.iter(), &ping);
+        self.health.peers.trials.sent(number, asked, now);
         self.set_lookout(io, lasts);
     }
 
-    pub(super) fn on_ping(&mut self, io: &mut Io<'_>, from: NodeId, heat: u64, missed: Missed) {
+    pub(super) fn on_ping(&mut self, io: &mut Io<'_>, from: NodeId, number: u64, missed: Missed) {
         let now = io.host.now();
         io.send(
             from,
-            Message::Pong { boot: self.me.boot, heat, missed: self.health.lookout.missed },
+            Message::Pong { boot: self.me.boot, number, missed: self.health.lookout.missed },
         );
         self.health.lookout.report(from, missed, None);
         if !self.health.lookout.is_hurried && is_in_doubt(missed, self.watched_members(now)) {
@@ -97,6 +105,9 @@ impl Protocol {
         self.probe_links(io, None, now);
         if self.health.is_racing {
             self.time_events(io);
+        }
+        if self.health.races_links(now) && !self.health.lookout.is_timer_set {
+            self.ping(io, TICK * 4, now);
         }
         if !self.health.races_disk() {
             return;

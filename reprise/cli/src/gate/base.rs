@@ -7,9 +7,10 @@ use crate::build_choice::BuildChoice;
 use crate::commits::{Shelf, StoredBuild, description_of, unedited_commit};
 use crate::farm::Farm;
 use crate::show::note;
-use crate::system_file::{self, ON_TRIAL, RUNTIME_VARIABLE};
 use anyhow::{Context as _, Result, bail, ensure};
-use reprise_driver::runner::{Build, BuildId, Process, git, trace, use_own_sccache};
+use reprise_driver::runner::{
+    Build, BuildId, ON_TRIAL, Process, RUNTIME_VARIABLE, git, trace, use_own_sccache,
+};
 use reprise_farm::api::CommitBuild;
 use reprise_plan::Catalog;
 use serde_json::Value;
@@ -183,7 +184,7 @@ fn compile(cx: &Context, commit: &str, choice: &BuildChoice, head: &Build) -> Re
         (Some(file), _) => {
             let file = copy.join(file.file_name().unwrap_or_default());
             programs = outside::programs(&file);
-            let runtime = system_file::runtime(cx)?.canonicalize()?;
+            let runtime = cx.builds().runtime()?.canonicalize()?;
             own.push(runtime.clone());
             make.arg("--system").arg(file).env(RUNTIME_VARIABLE, runtime)
         }

@@ -30,7 +30,7 @@ const THIN: u32 = 1_500_000;
 const THINNEST: u32 = THIN / 3;
 
 /// A link that has failed may take a few bytes a second too, as it is tried again.
-const MOVING: u32 = 16 << 10;
+pub(super) const MOVING: u32 = 16 << 10;
 
 /// Each step of a probe is this many times as long as the one before.
 const GROWTH: u32 = 4;
@@ -191,11 +191,17 @@ impl Capacity {
         *self.step.insert(Step { number: self.steps_taken, ..step })
     }
 
-    /// Whether three other nodes have proved that a chain without this one would be far faster. Of
-    /// the two ends of a single narrow link, a member of the `last` chain stays.
-    pub(super) fn is_narrow(&self, me: NodeId, last: NodeSet, peers: &Peers, now: Instant) -> bool {
+    /// The nodes without which three others have proved that a chain would be far faster. Of the two ends
+    /// of a single narrow link, a member of the `last` chain stays.
+    pub(super) fn narrow_nodes(
+        &self,
+        me: NodeId,
+        last: NodeSet,
+        peers: &Peers,
+        now: Instant,
+    ) -> NodeSet {
         if self.own.limit == 0 {
-            return false;
+            return NodeSet::default();
         }
         let mut rates = self.all_rates(me, peers, now);
         for (node, _) in peers.heard(now).filter(|(_, peer)| peer.slow.is_some()) {
@@ -207,10 +213,16 @@ impl Capacity {
                     .is_some_and(|it| it.proven[to.index()] >= self.own.limit * times)
             })
         };
-        best_chain(all_nodes().collect(), last, |(one, other)| carries(one, other, TIMES_WIDER))
-            .is_some_and(|best| {
-                !best.contains(me) && best.iter().any(|node| !carries(me, node, TIMES_RECOVERED))
+        let best = best_chain(all_nodes().collect(), last, |(one, other)| {
+            carries(one, other, TIMES_WIDER)
+        });
+        let is_narrow = |&node: &NodeId| {
+            best.is_some_and(|best| {
+                !best.contains(node)
+                    && best.iter().any(|other| !carries(node, other, TIMES_RECOVERED))
             })
+        };
+        all_nodes().filter(is_narrow).collect()
     }
 
     /// How long load may make TCP pause, judging by the widest link. It is zero unless the network
@@ -224,19 +236,19 @@ impl Capacity {
         }
     }
 
-    /// Whether data is on its way over this link of a thin network, where that can take seconds.
-    pub(super) fn is_crossing(
+    /// The links with a backlog that may take them seconds, and what each carries apart from padding.
+    pub(super) fn crawling_links(
         &self,
         me: NodeId,
-        (from, to): (NodeId, NodeId),
         peers: &Peers,
         now: Instant,
-    ) -> bool {
-        let peer =
-            peers.heard(now).find(|it| it.0 == from).map(|(_, it)| (it.busy_links, it.rates));
-        let sender = if from == me { Some((peers.busy_links, self.own)) } else { peer };
-        sender.is_some_and(|(busy, it)| busy.contains(to) && it.carried[to.index()] >= MOVING)
-            && self.allowance(me, peers, now) > Span::ZERO
+    ) -> impl Iterator<Item = (NodeId, NodeId, u32)> {
+        let heard = peers.heard(now).map(|(node, peer)| (node, peer.busy_links, peer.rates));
+        let links =
+            heard.chain([(me, peers.busy_links, self.own)]).flat_map(|(from, busy, rates)| {
+                busy.iter().map(move |to| (from, to, rates.carried[to.index()]))
+            });
+        links.filter(|&(.., rate)| rate < THIN)
     }
 
     fn all_rates(&self, me: NodeId, peers: &Peers, now: Instant) -> [Option<Rates>; NODES] {
