@@ -5,9 +5,9 @@ use crate::gate;
 use crate::ignored::add_declared_bugs_by;
 use crate::jobs::{Jobs, leave_signals_alone};
 use anyhow::{Context as _, Result, ensure};
-use reprise_campaign::{CampaignStatus, Finding, Goal, Origin, Report, State, Verdict};
+use reprise_campaign::{CampaignStatus, Goal, Origin, Report, State, Verdict};
 use reprise_driver::runner::{BuildId, Runner};
-use reprise_farm::api::Conclusion;
+use reprise_farm::api::{Conclusion, EarlierHunt};
 use reprise_farm::worker::{GateCase, Gatekeeper};
 use reprise_plan::Catalog;
 use tempfile::TempDir;
@@ -31,7 +31,7 @@ fn prepare(case: &GateCase, mut goal: Goal, removed: &[String]) -> Result<Goal> 
     add_declared_bugs_by(&mut goal, head, oracle)?;
     if let Some(base) = base {
         let catalog = Catalog { package: head.package(), ..Runner::new(head).catalog()? };
-        let (_folder, state) = scratch_state(&dossier.earlier, &catalog, &goal)?;
+        let (_folder, state) = scratch_state(&dossier.earlier, &catalog)?;
         let options = gate::Options::of(goal.gate.total_budget, removed);
         gate::prepare(&state, &mut goal, [base, head], (&options, Jobs::of(1)), loan.clone())?;
     }
@@ -40,7 +40,7 @@ fn prepare(case: &GateCase, mut goal: Goal, removed: &[String]) -> Result<Goal> 
 
 fn conclude(GateCase { head, base, dossier, loan }: GateCase) -> Result<Conclusion> {
     let results = dossier.results.context("the worker has not fetched the results")?;
-    let (_folder, state) = scratch_state(&dossier.earlier, &results.catalog, &results.goal)?;
+    let (_folder, state) = scratch_state(&dossier.earlier, &results.catalog)?;
     let origin = Origin {
         name: "the gate".into(),
         submitted: 0,
@@ -63,17 +63,13 @@ fn conclude(GateCase { head, base, dossier, loan }: GateCase) -> Result<Conclusi
     })
 }
 
-/// A state directory in which these findings are those of earlier hunts.
-fn scratch_state(
-    earlier: &[(BuildId, Vec<Finding>)],
-    catalog: &Catalog,
-    goal: &Goal,
-) -> Result<(TempDir, State)> {
+/// A state directory that has made these hunts.
+fn scratch_state(earlier: &[EarlierHunt], catalog: &Catalog) -> Result<(TempDir, State)> {
     leave_signals_alone();
     let folder = TempDir::with_prefix("reprise-gate-").context("cannot make a temporary folder")?;
     let state = State::open(folder.path())?;
-    for (build, findings) in earlier {
-        let campaign = state.create_campaign(build, catalog, &Goal::new(goal.seeds))?.id;
+    for EarlierHunt { build_id, goal, findings } in earlier {
+        let campaign = state.create_campaign(build_id, catalog, goal)?.id;
         let findings = findings.iter().map(|finding| (finding.clone(), Vec::new()));
         state.replace_findings(campaign, &Vec::from_iter(findings))?;
     }

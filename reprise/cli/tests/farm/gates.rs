@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 use crate::workdir::{list, number, text, wait_until};
-use reprise_farm::api::{Client, GateStage};
+use reprise_farm::api::{Client, GateStage, GateStep};
 use serde_json::Value;
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -69,11 +69,13 @@ fn record_many_failures(cluster: &Cluster, options: &str) -> (String, u64) {
         .workdir
         .write("large.toml", &format!("{}\n{crashes}", cluster.workdir.read("lots.toml")));
     let first = first.replace("lots.toml", "large.toml");
-    cluster.json(1, &format!("hunt {first} --seeds 0..300 --no-shrink {options} --state earlier"));
-    let find =
-        |from, lots: Range<u64>| (from..).find(|&seed| lots.contains(&cluster.workdir.lot(seed)));
-    let [quiet, late] = [find(0, 9_900..10_000), find(280, 100..9_900)].map(Option::unwrap);
-    (format!("--base ./base --seeds {quiet}..{}", quiet + 1), cluster.workdir.lot(late))
+    let hunt = format!("hunt {first} --seeds 0..300 --no-shrink {options} --state earlier");
+    let campaign = text(&cluster.json(1, &hunt)["campaign"]).parse().unwrap();
+    let failing = client(cluster).failing_seeds(campaign).unwrap();
+    let mut lots = failing.iter().rev().map(|seed| cluster.workdir.lot(seed.0));
+    let late = lots.find(|lot| *lot >= 100).unwrap();
+    let quiet = (0..).find(|&seed| cluster.workdir.lot(seed) >= 9_900).unwrap();
+    (format!("--base ./base --seeds {quiet}..{}", quiet + 1), late)
 }
 
 fn stale(lots: Range<u64>, words: &str) -> String {
@@ -94,8 +96,9 @@ fn each_recorded_failure_of_an_author_needs_a_receipt_however_many_there_are(clu
     let passed = gate(0, "harmless", &[&below, &above]);
     let name = text(&passed["campaign"]).parse().unwrap();
     let recheck = client(&cluster).results(name).unwrap().rechecks.remove(0);
+    assert_eq!(recheck.rerun, recheck.recorded);
     let (stored, count) = (recheck.remaining[0].stored.len(), recheck.remaining[0].count);
-    assert!(stored > 0 && count > 280, "{stored} of {count}");
+    assert!(stored > 0 && count > 200, "{stored} of {count}");
     assert_eq!(gate(1, "buggy", &[&below, &above, &new])["findings"][0]["origin"], "introduced");
 }
 
@@ -139,6 +142,17 @@ fn mains_bug_keeps_its_one_name_in_every_authors_gate() {
         assert_eq!(cluster.latest()["owner"], author);
     }
     assert_eq!(names.len(), 1, "{names:?}");
+    // The next gate is told of the last one's receipts and symptoms, under their own profile.
+    let head = cluster.workdir.plant("next", &[OLD]);
+    let next = cluster.detach(&format!("{head} --base bbbbbbb --seeds 0..1 --state of-next"));
+    let earlier = client(&cluster)
+        .dossier(next.parse().unwrap(), &GateStep::Prepare { removed: vec![] })
+        .unwrap()
+        .earlier;
+    assert!(earlier.iter().all(|hunt| hunt.goal.profile.is_some()));
+    let mut findings = earlier.iter().flat_map(|hunt| &hunt.findings);
+    assert!(findings.any(|finding| finding.is_inherited()));
+    assert_eq!(earlier.last().unwrap().goal.gate.symptoms.len(), 1);
     let tracked = cluster.json(0, "findings");
     assert!(
         list(&tracked["findings"]).iter().all(|own| names.contains(&own["id"].to_string())),

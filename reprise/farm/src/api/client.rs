@@ -130,7 +130,7 @@ impl Client {
     }
 
     /// What a worker needs for a step of a gate.
-    pub(crate) fn dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, Error> {
+    pub fn dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, Error> {
         let dossier = self.get(&format!("/campaigns/{campaign}/dossier"), Load::Bulk)?;
         let results = matches!(step, GateStep::Compare).then(|| self.export(campaign));
         Ok(Dossier { results: results.transpose()?, ..dossier })

@@ -4,7 +4,7 @@
 //! is, and a worker then compares its failures with the base. See journal/a-gate-is-one-job.md.
 
 use crate::api::Untested;
-use reprise_campaign::{Finding, Import};
+use reprise_campaign::{Finding, Goal, Import};
 use reprise_driver::runner::BuildId;
 use serde::{Deserialize, Serialize};
 
@@ -48,10 +48,21 @@ pub enum GateStep {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Dossier {
     /// The base's own findings, and the open ones that other gates have inherited, with their receipts.
-    /// Each campaign's are listed with its build, the earliest first.
-    pub earlier: Vec<(BuildId, Vec<Finding>)>,
+    /// The earliest come first, and the last gate of the same base is at the end.
+    pub earlier: Vec<EarlierHunt>,
     /// The campaign, if it is to be compared. The worker fetches that apart.
     pub results: Option<Import>,
+}
+
+/// What a [`Dossier`] has of a campaign.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlierHunt {
+    /// The build that it hunted.
+    pub build_id: BuildId,
+    /// Only its profile, unless it is the last gate.
+    pub goal: Goal,
+    /// Those that tell of the base.
+    pub findings: Vec<Finding>,
 }
 
 /// The verdict of a comparison.

@@ -88,7 +88,7 @@ pub use client::Client;
 pub use compared::Compared;
 pub use failure_name::FailureName;
 pub(crate) use failure_name::{digest, digest_of};
-pub use gate::{Conclusion, Dossier, GateRequest, GateStage, GateStep};
+pub use gate::{Conclusion, Dossier, EarlierHunt, GateRequest, GateStage, GateStep};
 pub use lines::{CoverPart, Lines, Untested};
 pub use loan::LoanTerms;
 pub(crate) use loan::{
