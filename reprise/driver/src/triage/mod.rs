@@ -51,7 +51,8 @@ pub use harden::{Hardened, harden, run_lucks, try_lucks, with_luck};
 pub use known_bug::{KnownBug, Likeness, Refusal, Witness};
 pub use oracle::{BuildOracle, Lender, Oracle, TriageError};
 pub use origin::{
-    Attribution, BugOrigin, Change, Doubt, Judgement, Known, Receipt, Unexcused, symptoms,
+    Attribution, BugOrigin, Change, Doubt, Judgement, Known, OtherLucks, Receipt, Unexcused,
+    symptoms,
 };
 pub use parallel::{Batch, RunMode};
 pub use precedent::as_precedent;
@@ -65,6 +66,6 @@ pub use verify::deleted_check::deleted_check;
 pub use verify::same_conduct::has_same_conduct;
 pub use verify::unformatted;
 pub use verify::{
-    Counterexample, OtherBug, Seeds, Source, Tally, Unswept, Verdict, Verification, verify,
+    Counterexample, OtherBug, Seeds, Source, Step, Tally, Unswept, Verdict, Verification, verify,
 };
 pub use wording::Wording;
