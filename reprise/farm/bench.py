@@ -19,7 +19,9 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections import Counter
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any, Self
 
@@ -118,17 +120,25 @@ def gates(farm: Farm, options: argparse.Namespace) -> None:
         began, before = time.time(), own_cpu()
         source = ["--branch", f"change-{number}", "--commit", f"{number + 2:040}", "--parent", MAIN]
         gate = ["hunt", "--build", change, "--base", main, "--budget", options.budget, "--jobs", 2]
-        answer = farm.run("ci", *gate, *source, state=f"runner-{number}")
+        stages: dict[str, float] = {}
+        with ThreadPoolExecutor() as threads:
+            hunt = threads.submit(farm.run, "ci", *gate, *source, state=f"runner-{number}")
+            while not wait([hunt], timeout=0.5).done:
+                for status in farm.get("campaigns"):
+                    if (status.get("source") or {}).get("branch") == source[1]:
+                        stages.setdefault(str(status.get("gate")), round(time.time() - began, 1))
+        answer = hunt.result()
         findings = answer.get("findings", [])
         inherited = {finding["id"] for finding in findings if finding["origin"] == "inherited"}
         show(
-            change=change.name[:24],
+            change=change.name[:12],
             exit=answer["exit"],
             seconds=time.time() - began,
+            stages=stages,
             runner_cpu=own_cpu() - before,
             cost_over_budget=answer.get("cpu_seconds", 0) / options.budget,
             new_names=len(inherited - names),
-            origins=sorted(str(finding["origin"]) for finding in findings),
+            origins=Counter(str(finding["origin"]) for finding in findings),
             error=answer.get("error"),
         )
         names |= inherited
