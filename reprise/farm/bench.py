@@ -5,7 +5,7 @@
     bench.py crowd BUILD            has many users hunt at once, each with a build of their own
     bench.py follow BUILD           follows a branch, and watches for idle cores
 
-The arguments are builds' files, as `reprise build` prints them. See docs/results.md.
+The arguments are builds' files, as `reprise build` prints them. All but `idle` need a machine with no other load.
 """
 
 import argparse
@@ -145,7 +145,7 @@ def gates(farm: Farm, options: argparse.Namespace) -> None:
 
 
 def crowd(farm: Farm, options: argparse.Namespace) -> None:
-    """Useful work is the CPU time of runs, over that of the workers and their idle time. A campaign starves while that does not grow."""
+    """Useful work is the CPU time of runs, over the cores' time. A campaign starves while that does not grow."""
     users = [f"user-{number}" for number in range(options.users * farm.cores)]
     tokens = threading.Semaphore(4)
 
@@ -173,7 +173,7 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
                 if known and not known["ending"]:
                     starved = max(starved, time.time() - since)
                     last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
-    offered = usage.cpu / (1 - usage.idle)
+    offered = farm.cores * (time.time() - began)
 
     def gained(of: Callable[[Json], float]) -> float:
         return sum(of(status) - of(first[name]) for name, (_, status) in last.items())
@@ -209,17 +209,15 @@ class Usage:
         self.samples: list[float] = []
         self.is_over = threading.Event()
         self.sampler = threading.Thread(target=self.sample)
-        self.idle = self.cpu = 0.0
+        self.idle = 0.0
 
     def __enter__(self) -> Self:
-        self.cpu = -cpu_of(self.farm.worker_processes)
         self.sampler.start()
         return self
 
     def __exit__(self, *_: object) -> None:
         self.is_over.set()
         self.sampler.join()
-        self.cpu += cpu_of(self.farm.worker_processes)
         self.idle = sum(self.samples) / len(self.samples)
 
     def sample(self) -> None:
@@ -239,12 +237,6 @@ def stats_of(process: int, pattern: str) -> Iterator[list[str]]:
         for children in folder.glob("task/*/children"):
             for child in children.read_text().split():
                 yield from stats_of(int(child), pattern)
-
-
-def cpu_of(processes: list[int]) -> float:
-    """With that of their descendants, living or dead."""
-    ticks = sum(int(field) for process in processes for fields in stats_of(process, "stat") for field in fields[11:15])
-    return ticks / os.sysconf("SC_CLK_TCK")
 
 
 def own_cpu() -> float:

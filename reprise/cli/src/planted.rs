@@ -3,7 +3,7 @@
 
 use crate::Context;
 use anyhow::{Context as _, Result};
-use reprise_farm::release::{PlantedBug, PlantedBugs};
+use reprise_farm::api::release::{PlantedBug, PlantedBugs};
 use std::collections::BTreeMap;
 use std::io::ErrorKind;
 use std::path::PathBuf;

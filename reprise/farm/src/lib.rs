@@ -4,7 +4,7 @@
 //!   the `dashboard`.
 //! - A [`worker`] leases work from a coordinator, and runs builds in a [`sandbox`].
 //!
-//! A [`Loan`] lets shrinking, verifying and comparing use its cores. [`release`] sums up a commit's hunts.
+//! A [`Loan`] lets shrinking, verifying and comparing use its cores.
 
 pub mod api;
 pub mod coordinator;
@@ -13,7 +13,6 @@ pub mod database;
 #[cfg(feature = "fixtures")]
 pub mod fixtures;
 mod loan;
-pub mod release;
 pub mod sandbox;
 mod side_by_side;
 pub mod worker;

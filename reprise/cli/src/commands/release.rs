@@ -9,7 +9,7 @@ use console::style;
 use reprise_campaign::{CampaignStatus, Report, State};
 use reprise_driver::explain::printable;
 use reprise_driver::runner::BuildId;
-use reprise_farm::release::{Assessment, Concern, Hunt, Release, Safety, Section, Standing};
+use reprise_farm::api::release::{Assessment, Concern, Hunt, Release, Safety, Section, Standing};
 use serde_json::json;
 use std::collections::BTreeSet;
 

@@ -1,11 +1,11 @@
 //! Checks the size and consistency of requests. Their contents come from builds, which are not
 //! trusted.
 
+use crate::api::release::PlantedBugs;
 use crate::api::{
     CommitBuild, Compared, CorpusPart, DAY, End, Exchange, FindingChange, Lines, MARKS_MAX,
     NewToken, Piece, Source, Submission,
 };
-use crate::release::PlantedBugs;
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Batch, Finding, Goal, RecheckTask, Tally};
 use reprise_driver::triage::FailureType;

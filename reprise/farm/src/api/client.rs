@@ -1,5 +1,6 @@
 //! The HTTP client through which users and workers call a farm.
 
+use crate::api::release::{PlantedBugs, Release};
 use crate::api::transport::{Load, Transport};
 use crate::api::{
     Address, Audit, CommitBuild, Compared, CorpusPart, Dossier, Error, Exchange, ExchangeReply,
@@ -7,7 +8,6 @@ use crate::api::{
     LoanRequest, LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
     TrackedFinding,
 };
-use crate::release::{PlantedBugs, Release};
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};

@@ -25,8 +25,8 @@
 //! | `GET /v1/campaigns/ID/audit` | user | | [`Audit`] |
 //! | `POST /v1/campaigns/ID/lines` | its owner's | [`Lines`] | |
 //! | `POST /v1/campaigns/ID/compared` | its owner's | [`Compared`] | |
-//! | `GET /v1/commits/HASH` | user | | [`Release`](crate::release::Release) |
-//! | `POST /v1/planted?FILTER` | user | its system's [`PlantedBugs`](crate::release::PlantedBugs) | |
+//! | `GET /v1/commits/HASH` | user | | [`Release`](crate::api::release::Release) |
+//! | `POST /v1/planted?FILTER` | user | its system's [`PlantedBugs`](crate::api::release::PlantedBugs) | |
 //! | `GET /v1/commits/HASH/builds` | user | | [`CommitBuild`]s, the best first |
 //! | `POST /v1/commits/HASH/builds` | user | a [`CommitBuild`] that was compiled as a base | |
 //! | `GET /v1/own-latest-campaign` | user | | [`Status`], or null |
@@ -66,6 +66,7 @@ mod mark;
 mod names;
 mod network;
 mod overview;
+pub mod release;
 mod token;
 mod tracked;
 mod transfer;

@@ -1,10 +1,10 @@
 //! One commit: whether it is safe to release.
 
+use crate::api::release::{Assessment, Release, Safety, Section, Standing};
 use crate::dashboard::frame::Frame;
 use crate::dashboard::parts::{
     Tone, badge, campaign_address, commit_address, empty, finding_address, tile,
 };
-use crate::release::{Assessment, Release, Safety, Section, Standing};
 use maud::{Markup, html};
 use reprise_campaign::Discoveries;
 use reprise_campaign::numbers::{abridged, counted, grouped, percent};

@@ -10,7 +10,7 @@ use console::style;
 use reprise_campaign::{Goal, Mode, Report, Resources, SeedRange, StoredFinding};
 use reprise_driver::runner::Runner;
 use reprise_driver::triage::{Oracle, try_lucks};
-use reprise_farm::release::PlantedBug;
+use reprise_farm::api::release::PlantedBug;
 use serde_json::{Value, json};
 use std::sync::atomic::Ordering;
 use std::time::Duration;

@@ -2,11 +2,11 @@
 
 use super::ancestry::Ancestry;
 use super::row::Row;
+use crate::api::release::{Assessment, Concern, Hunt, PlantedBugs, Release, Standing};
 use crate::api::{FarmId, FindingSummary, TrackedFinding, whole_name};
 use crate::database::sql::{Json, Sql, values};
 use crate::database::state::Progress;
 use crate::database::{Database, Error, lines, read};
-use crate::release::{Assessment, Concern, Hunt, PlantedBugs, Release, Standing};
 use reprise_campaign::Goal;
 use reprise_driver::triage::FailureType;
 use reprise_plan::Catalog;
