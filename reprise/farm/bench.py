@@ -191,12 +191,11 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
 
 def follow(farm: Farm, options: argparse.Namespace) -> None:
     farm.follow(options.builds[0], *options.more)
-    time.sleep(10)
-    with Usage(farm) as usage:
-        time.sleep(options.seconds)
-    hunts = farm.get("campaigns")
-    failures = sum(status["seeds_failed"] for status in hunts)
-    show(idle=usage.idle, failures_recorded=failures, endings=[status["ending"] for status in hunts])
+    for _ in range(0, int(options.seconds), 30):
+        with Usage(farm) as usage:
+            time.sleep(30)
+        (hunt, *_) = farm.get("campaigns")
+        show(idle=usage.idle, **{name: hunt[name] for name in ("leases", "shrinking", "seeds_checked", "seeds_failed")})
 
 
 class Usage:

@@ -428,3 +428,17 @@ fn an_old_campaign_is_still_listed_when_it_finishes_after_a_hundred_newer_ones(
     let listed: Vec<FarmId> = farm.db.campaigns().unwrap().iter().map(|it| it.id).collect();
     assert_eq!((listed.len(), listed[0], listed[100]), (101, running, old));
 }
+
+#[test]
+fn a_background_hunts_shrinking_takes_no_core_from_its_search() {
+    let helpers = [Priority::Normal, Priority::Background].map(|priority| {
+        let (farm, mut workers) = (Farm::on(TestDatabase::sqlite()), fake_workers(4, never));
+        let campaign = Some(farm.submit_with("ann", ENDLESS, |hunt| hunt.priority = priority));
+        let build = fake::build("old").0;
+        let terms = LoanTerms { key: Key::random(), build, other_build: None, campaign };
+        farm.db.lend("workers", &terms, 3).unwrap();
+        farm.talk_to_all(&mut workers);
+        workers.iter().filter_map(FakeWorker::task).any(|task| !task.is_search())
+    });
+    assert_eq!(helpers, [true, false]);
+}

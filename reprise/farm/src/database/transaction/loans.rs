@@ -23,7 +23,11 @@ impl Database {
         let campaign = terms.campaign.map_or_else(hidden, Ok)?;
         self.transaction_on(&[campaign], |tx| {
             tx.load_campaign(campaign)?;
-            let cores = if tx.campaigns[&campaign].is_abandoned() { 0 } else { cores as usize };
+            let progress = &tx.campaigns[&campaign];
+            // Lent cores wait between rounds. A background hunt is in no hurry, and its search can use them.
+            let has_better_use =
+                progress.priority == Priority::Background && progress.ending.is_none();
+            let cores = if progress.is_abandoned() || has_better_use { 0 } else { cores as usize };
             let own =
                 tx.jobs.iter().filter(|(_, job)| job.campaign == campaign && job.kind == kind);
             let mut own = Vec::from_iter(own.map(|(&id, job)| (!job.leased, id)));
