@@ -26,7 +26,7 @@ use reprise_plan::{
 };
 
 /// The most nodes that a system may have.
-const NODES_MAX: usize = 16;
+const NODES_MAX: usize = reprise_host::MACHINES_MAX as usize;
 /// The share of patterns that are quorum shifts. They are long, and in a mutation would crowd out
 /// the rest.
 const QUORUM_SHIFTS_IN_FRESH_PERCENT: u32 = 15;
@@ -250,4 +250,10 @@ impl<'a> Expansion<'a> {
 /// none of them is an event in the run.
 pub(crate) fn is_event(fault: &Fault) -> bool {
     !matches!(fault.action, Action::Buggify { .. } | Action::Echo { .. } | Action::SaveDisk(_))
+}
+
+/// When a plan's first fault comes that is no condition of the whole run, or else its calm.
+pub(crate) fn first_event(plan: &Plan) -> Span {
+    let events = plan.faults.iter().filter(|fault| is_event(fault) && fault.at > Span::ZERO);
+    events.map(|fault| fault.at).fold(plan.calm_at, Span::min)
 }
