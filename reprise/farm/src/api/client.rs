@@ -1,5 +1,6 @@
 //! The HTTP client through which users and workers call a farm.
 
+use crate::api::release::{PlantedBugs, Release};
 use crate::api::transport::{Load, Transport};
 use crate::api::{
     Address, Audit, CommitBuild, Compared, CorpusPart, Dossier, Error, Exchange, ExchangeReply,
@@ -7,7 +8,6 @@ use crate::api::{
     LoanRequest, LoanTerms, Network, NewToken, Overview, Results, Status, Submission, TokenInfo,
     TrackedFinding,
 };
-use crate::release::{PlantedBugs, Release};
 use reprise_campaign::Import;
 use reprise_driver::triage::FindingId;
 use reprise_plan::{Plan, Seed};
@@ -105,8 +105,10 @@ impl Client {
     pub fn export(&self, campaign: FarmId) -> Result<Import, Error> {
         let mut import: Import = self.get(&format!("/campaigns/{campaign}/export"), Load::Bulk)?;
         // Runs that have failed since are left for the next copy.
-        let listed: BTreeSet<_> = import.findings.iter().flat_map(|(_, seeds)| seeds).collect();
-        let mut from = (import.tally.totals.guided.failed > 0).then_some(0);
+        let rechecked = import.rechecks.iter().flat_map(|recheck| &recheck.remaining);
+        let mut listed = BTreeSet::from_iter(rechecked.flat_map(|runs| &runs.stored));
+        let mut from = (import.tally.totals.guided.failed > 0 || !listed.is_empty()).then_some(0);
+        listed.extend(import.findings.iter().flat_map(|(_, seeds)| seeds));
         while let Some(first) = from {
             let page: BTreeMap<Seed, Plan> =
                 self.get(&format!("/campaigns/{campaign}/plans/{first}"), Load::Bulk)?;
@@ -128,7 +130,7 @@ impl Client {
     }
 
     /// What a worker needs for a step of a gate.
-    pub(crate) fn dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, Error> {
+    pub fn dossier(&self, campaign: FarmId, step: &GateStep) -> Result<Dossier, Error> {
         let dossier = self.get(&format!("/campaigns/{campaign}/dossier"), Load::Bulk)?;
         let results = matches!(step, GateStep::Compare).then(|| self.export(campaign));
         Ok(Dossier { results: results.transpose()?, ..dossier })
