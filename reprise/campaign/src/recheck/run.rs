@@ -101,6 +101,7 @@ impl<Charge: FnMut(Duration) -> bool> Runs<'_, Charge> {
             if is_beside_the_point || goal.base.is_none() {
                 self.recheck.backlog = Backlog::default();
             }
+            self.recheck.backlog.retain(|name| !task.is_the_teams(name));
         } else if self.is_met_here() {
             self.recheck.backlog.met_on = Some(self.runner.build().id().clone());
         }

@@ -64,6 +64,9 @@ pub enum FailureSource {
     Inherited,
     /// Nothing more is known than that this build has failed them.
     Build(BuildId),
+    /// This build of a followed branch has. They are the whole team's, and a gate runs only a sample of them
+    /// while their bug is still there.
+    Followed(BuildId),
 }
 
 impl FailureSource {
@@ -180,9 +183,15 @@ impl RecheckTask {
         let is_on_base = goal.gate.symptoms.contains(&self.finding.failure_type);
         match (self.sources.get(occurrence), &goal.base) {
             (Some(FailureSource::Inherited), Some(_)) => is_there || is_on_base,
-            (Some(FailureSource::Build(build)), Some(base)) => is_there && build == base,
+            (Some(FailureSource::Build(build) | FailureSource::Followed(build)), Some(base)) => {
+                is_there && build == base
+            }
             _ => false,
         }
+    }
+
+    pub(super) fn is_the_teams(&self, occurrence: &str) -> bool {
+        matches!(self.sources.get(occurrence), Some(FailureSource::Followed(_)))
     }
 
     /// Whether a hunt with this goal need not make it, since only gates have met the finding, and each has

@@ -107,6 +107,7 @@ pub(crate) fn shrink_within(
 fn trim(search: &mut Search<'_>) -> Result<(), TriageError> {
     choices::drop_late(search)?;
     time::end_early(search)?;
+    search.try_without_calm()?;
     time::end_when_damaged(search)?;
     faults::drop_idle(search)
 }
