@@ -5,7 +5,7 @@
 //! ```text
 //! sh          commands, which must succeed unless a comment says `exits with N`
 //! text        what the last of them printed; the first line must be there, apart from its numbers
-//! rust FILE   the whole of a file, as is `story FILE`
+//! rust FILE   the whole of a file, as are `story FILE` and `toml FILE`
 //! diff FILE   a change to a file
 //! console     commands that are not run
 //! ```
@@ -22,7 +22,7 @@ use std::process::Command;
 use std::time::Instant;
 
 /// The pages of `docs/reprise` that are tutorials.
-const PAGES: [&str; 1] = ["tutorial"];
+const PAGES: [&str; 2] = ["tutorial", "ledger"];
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -66,7 +66,10 @@ fn follow(name: &str, driver: &Path) -> Result<()> {
         match kind {
             "sh" => body.lines().try_for_each(|command| reader.type_in(command))?,
             "text" => reader.expect(body.lines().next().unwrap_or_default())?,
-            "rust" | "story" => fs::write(file, body)?,
+            "rust" | "story" | "toml" => {
+                fs::create_dir_all(file.with_file_name(""))?;
+                fs::write(file, body)?
+            }
             "diff" => edit(&file, body)?,
             "console" => {}
             _ => bail!("it has a block of the unknown kind `{kind}`"),

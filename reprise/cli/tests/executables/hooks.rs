@@ -165,3 +165,34 @@ fn the_hooks_of_a_later_version_are_known_and_those_of_an_unseen_program_are_no_
     workdir.write("reprise.toml", &format!("{node}\n{PROFILE}"));
     does_without(&workdir, "only.in_version_2");
 }
+
+#[test]
+fn the_search_keeps_a_run_for_its_margin() {
+    let workdir = c_node(&["-DREPRISE_HOOKS"]);
+    let [steady, varied] = ["none", "varied_margin"].map(|mistake| {
+        let node = format!("[[node]]\nprogram = './node'\nargs = ['{mistake}']");
+        let profile = "[profile]\nduration = '1s'\ncalm = '1s'\nonly_faults = ['preempt']";
+        workdir.write("reprise.toml", &format!("{node}\n{profile}"));
+        let hunt = format!("hunt --guided --runs 60 --jobs 1 --state {mistake}");
+        number(&run(&workdir, 0, &hunt)["corpus"]["added"])
+    });
+    assert!(varied >= steady + 10, "{steady} and {varied}");
+}
+
+#[test]
+fn few_variations_tell_a_fix_behind_a_site_from_a_looser_or_deleted_invariant() {
+    let workdir = c_node(&["-DREPRISE_HOOKS"]);
+    describe(&workdir, "./node", "early");
+    let finding = run(&workdir, 1, &format!("{HUNT} --first"))["findings"][0].take();
+    let verify = format!("verify {} --variations 32 --seeds 8 --jobs 2", text(&finding["id"]));
+    let check = r#"REPRISE_ALWAYS(!is_early || strcmp(mistake, "early"), "a flush has work");"#;
+    for looser in ["", r#"REPRISE_ALWAYS(count > 0, "a flush has work");"#] {
+        let source = include_str!("hooks.c").replace(check, looser);
+        compile_source(&workdir, &source, &["-DREPRISE_HOOKS", "-o", "looser"]);
+        describe(&workdir, "./looser", "early");
+        assert_eq!(run(&workdir, 3, &verify)["verdict"], "inconclusive");
+    }
+    describe(&workdir, "./node", "none");
+    let verified = run(&workdir, 0, &verify);
+    assert!(number(&verified["before"]["failed"]) >= 8, "{verified:#}");
+}

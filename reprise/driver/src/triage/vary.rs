@@ -7,7 +7,7 @@
 use crate::runner::Run;
 use crate::triage::timeline;
 use reprise_plan::{
-    Action, Burst, Catalog, Fault, NodeId, Plan, Seed, Span, StallSite, Target, salted,
+    Action, Burst, Catalog, Chance, Fault, NodeId, Plan, Seed, Span, StallSite, Target, salted,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -125,6 +125,26 @@ pub(crate) fn aimed_by_role(plan: &Plan, run: &Run) -> Plan {
         }
     }
     plan
+}
+
+/// The plan with its `buggify!` sites on throughout, on every node, if it has any. Shrinking leaves a site
+/// on for the one instant at which it fired, and other luck seldom reaches it just then.
+pub(crate) fn with_lasting_buggify(plan: &Plan) -> Option<Plan> {
+    const TIME_TO_FIRE: Span = Span::secs(3);
+    /// The most that a seed draws by default. A site that always fires may stop all progress.
+    const CHANCE: Chance = Chance(250_000);
+    let mut lasting = Plan { calm_at: plan.calm_at + TIME_TO_FIRE, ..plan.clone() };
+    for fault in &mut lasting.faults {
+        if let Action::Buggify { site, .. } = &fault.action {
+            let action = Action::Buggify { site: site.clone(), per_million: CHANCE };
+            let lasts = lasting.calm_at - plan.starts_at;
+            *fault = Fault {
+                salt: fault.salt,
+                ..Fault::timed(plan.starts_at, lasts, Target::All, action)
+            };
+        }
+    }
+    (lasting.faults != plan.faults).then_some(lasting)
 }
 
 /// Moves the faults against the system's timers, and perhaps runs the plan up to a tenth faster or

@@ -6,7 +6,8 @@
 use super::comparison::{Comparison, Trial};
 use crate::triage::timeline;
 use crate::triage::vary::{
-    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load, with_sites_of,
+    KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load, with_lasting_buggify,
+    with_sites_of,
 };
 use reprise_plan::{Catalog, Plan, Span, Window};
 use std::ops::Range;
@@ -47,8 +48,8 @@ impl Parent {
 
 pub(super) struct Population {
     parents: Vec<Parent>,
-    /// The plan in question, as it is and aimed by role. These and the next are places in
-    /// `parents`.
+    /// The plan in question, as it is, aimed by role, and with lasting `buggify!` sites. These and the
+    /// next are places in `parents`.
     roots: Vec<usize>,
     /// Those that failed like the original, on either build.
     failing: Vec<usize>,
@@ -69,10 +70,13 @@ impl Population {
         let events = original.events();
         let run = &original.sides().next().expect("the new build has run the plan").run;
         let by_role = aimed_by_role(&original.plan, run);
-        let root = |plan| Parent::new(plan, 1.0, events);
+        let roots = [original.plan.clone(), by_role]
+            .into_iter()
+            .chain(with_lasting_buggify(&original.plan));
+        let parents = Vec::from_iter(roots.map(|plan| Parent::new(plan, 1.0, events)));
         Population {
-            parents: vec![root(original.plan.clone()), root(by_role)],
-            roots: vec![0, 1],
+            roots: (0..parents.len()).collect(),
+            parents,
             failing: Vec::new(),
             failing_after: Vec::new(),
             near_misses: Vec::new(),
