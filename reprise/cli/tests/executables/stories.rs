@@ -57,6 +57,15 @@ fn each_file_of_a_folder_gets_its_verdict() {
 }
 
 #[test]
+fn a_test_of_a_program_whose_sites_are_compiled_out_is_no_pass() {
+    let workdir = nodes_with("early");
+    compile_source(&workdir, include_str!("hooks.c"), &["-o", "node"]);
+    workdir.write("regressions/idle.story", "wait 1s");
+    let report = run_here(&workdir, 2, "test --seeds 0..1")["tests"][0]["report"].take();
+    assert!(text(&report).contains("did without buggify!"), "{report}");
+}
+
+#[test]
 fn a_story_of_executables_is_an_ordinary_test() {
     if std::env::var_os(RUNTIME_VARIABLE).is_none() {
         let (workdir, name) =

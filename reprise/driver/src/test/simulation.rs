@@ -8,7 +8,7 @@ use crate::test::project::Project;
 use crate::test::teller::Teller;
 use crate::test::{LiveStory, Saved, Story};
 use crate::triage::{BuildOracle, TriageError, shrink};
-use reprise_plan::{FailureKind, Outcome, Plan, Seed};
+use reprise_plan::{Catalog, FailureKind, Outcome, Plan, Seed};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -252,7 +252,7 @@ impl Simulation {
     ) -> Result<Vec<Outcome>, Error> {
         let project = self.project()?;
         let (case, run) = match batch::check(&project.build, self.jobs, count, make)? {
-            Verdict::Passed(outcomes) => return Ok(outcomes),
+            Verdict::Passed(outcomes) => return check_input_was_used(&outcomes).map(|()| outcomes),
             Verdict::Failed(failed) => *failed,
         };
         // An error in explaining a failure must not hide the failure.
@@ -265,6 +265,17 @@ impl Simulation {
         let report = describe_failure(&project, self.jobs, case, run);
         let report = report.unwrap_or_else(|error| format!("{bare}\nAnd then: {error}"));
         Err(if is_bug { Error::Failed(report) } else { Error::Unsupported(report) })
+    }
+}
+
+/// Runs that did without some of a description have tested another system, as they have in a hunt.
+fn check_input_was_used(outcomes: &[Outcome]) -> Result<(), Error> {
+    let mut statistics = outcomes.iter().flat_map(|outcome| outcome.stats.keys());
+    match statistics.find_map(|name| name.strip_prefix(Catalog::UNUSED_INPUT)) {
+        Some(input) => Err(Error::Vacuous(format!(
+            "it did without {input}. To accept that, put its name in `may_not_reach`"
+        ))),
+        None => Ok(()),
     }
 }
 

@@ -127,7 +127,7 @@ pub(crate) fn aimed_by_role(plan: &Plan, run: &Run) -> Plan {
     plan
 }
 
-/// The plan with its `buggify!` sites on throughout, on every node, if it has any. Shrinking leaves a site
+/// The plan with its `buggify!` sites on for seconds, on every node, if it has any. Shrinking leaves a site
 /// on for the one instant at which it fired, and other luck seldom reaches it just then.
 pub(crate) fn with_lasting_buggify(plan: &Plan) -> Option<Plan> {
     const TIME_TO_FIRE: Span = Span::secs(3);
@@ -137,11 +137,9 @@ pub(crate) fn with_lasting_buggify(plan: &Plan) -> Option<Plan> {
     for fault in &mut lasting.faults {
         if let Action::Buggify { site, .. } = &fault.action {
             let action = Action::Buggify { site: site.clone(), per_million: CHANCE };
-            let lasts = lasting.calm_at - plan.starts_at;
-            *fault = Fault {
-                salt: fault.salt,
-                ..Fault::timed(plan.starts_at, lasts, Target::All, action)
-            };
+            let at = fault.at.saturating_sub(TIME_TO_FIRE).max(plan.starts_at);
+            let lasts = fault.at - at + fault.lasts + TIME_TO_FIRE;
+            *fault = Fault { salt: fault.salt, ..Fault::timed(at, lasts, Target::All, action) };
         }
     }
     (lasting.faults != plan.faults).then_some(lasting)
