@@ -32,4 +32,6 @@ Go has no macros, and build tags would need two files. So its file reads `/proc/
 A hunt must list the sites that it never reached. Scanning the files for marked strings would find them without a run, but Go cannot join strings at compile time inside a function, and an image holds programs that never start.
 So each program declares its hooks as it starts, through the same call, and the trial run collects them. That run now also starts later versions and operators' tools, if the system has any hook. A hook that is first seen after a fault keeps the hunt from passing.
 
+An unreached hook is listed, as a handler's is, and at first never kept a hunt from passing. A second reader showed the false pass: a workload whose only checks are `always!`, and which never gets to them. Requiring every `always!`, as for the SDKs, would fail each short hunt of a server with invariants on rare paths. So only those that no node has are required.
+
 In C, the linker gathers the sites in a section. C++ cannot, since a static in an inline function conflicts with the section's other contents, so there a template's static member declares each.

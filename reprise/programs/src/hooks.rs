@@ -4,6 +4,7 @@
 //! from here on they are treated just as the sites of handlers are.
 
 use crate::checks::assertions::Assertion;
+use crate::checks::exits::is_client;
 use crate::loaded::loaded;
 use crate::pack::trial;
 use crate::unused::UnusedInput;
@@ -22,6 +23,8 @@ pub struct Declared {
     /// Each `always!` as `name: condition`, so that `verify` can tell when an edit has changed one.
     pub conditions: BTreeSet<String>,
     pub margins: BTreeSet<String>,
+    /// The name of each `always!`, and whether any node has it.
+    invariants: BTreeMap<String, bool>,
 }
 
 impl Declared {
@@ -29,6 +32,13 @@ impl Declared {
         self.probes.is_empty() && self.buggify_sites.is_empty() && self.margins.is_empty()
     }
 
+    /// An `always!` that only clients have is one of the workload's checks, so a hunt that never
+    /// makes it has not done its job. A node's may guard a rare path, as a handler's may.
+    pub fn checks_of_clients(&self) -> impl Iterator<Item = &String> {
+        self.invariants.iter().filter(|(_, is_on_a_node)| !**is_on_a_node).map(|(name, _)| name)
+    }
+
+    /// Adds those of a program that only faults start, which no hunt is bound to reach.
     pub fn extend(&mut self, other: Declared) {
         self.probes.extend(other.probes);
         self.buggify_sites.extend(other.buggify_sites);
@@ -36,7 +46,7 @@ impl Declared {
         self.margins.extend(other.margins);
     }
 
-    fn add(&mut self, HookCall { kind, name, file, line, condition, .. }: &HookCall) {
+    fn add(&mut self, HookCall { kind, name, file, line, condition, machine, .. }: &HookCall) {
         let sites = match kind {
             HookKind::Sometimes | HookKind::Always => &mut self.probes,
             HookKind::Buggify => &mut self.buggify_sites,
@@ -46,8 +56,9 @@ impl Declared {
             }
         };
         sites.entry(name.clone()).or_insert_with(|| (file.clone(), *line));
-        if *kind == HookKind::Always && !condition.is_empty() {
-            self.conditions.insert(format!("{name}: {condition}"));
+        if *kind == HookKind::Always {
+            *self.invariants.entry(name.clone()).or_default() |= !is_client(*machine);
+            self.conditions.extend((!condition.is_empty()).then(|| format!("{name}: {condition}")));
         }
     }
 }

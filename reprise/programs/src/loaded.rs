@@ -67,7 +67,8 @@ pub fn load(bundle: Bundle, image: Image) {
         None => description.client_port.unwrap_or(CLOSED_PORT),
     };
     let required =
-        description.trial.probes.keys().filter(|it| !description.may_not_reach.contains(it));
+        description.trial.probes.keys().chain(description.trial.hooks.checks_of_clients());
+    let required = required.filter(|name| !description.may_not_reach.contains(name));
     let (runbook, commands) = runbook::load(&description.runbook);
     let mut properties = vec![LINEARIZABILITY, LIVENESS, CLIENT_EXIT, NODE_EXIT];
     properties.extend(description.service.is_some().then_some(reprise::AVAILABILITY));

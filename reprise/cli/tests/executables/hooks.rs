@@ -151,6 +151,18 @@ fn a_probe_that_must_be_reached_keeps_a_hunt_from_passing() {
 }
 
 #[test]
+fn a_hunt_that_never_makes_a_clients_check_is_no_pass() {
+    let workdir = c_node(&["-DREPRISE_HOOKS"]);
+    let node = "[[node]]\nprogram = 'sleep'\nargs = ['999']\nready_check = ['true']";
+    let system = format!("{node}\n[[client]]\nprogram = './node'\n{PROFILE}");
+    for (exempt, status) in [("'updates are whole'", 2), ("'never.checked'", 0)] {
+        workdir.write("reprise.toml", &format!("may_not_reach = [{exempt}]\n{system}"));
+        let hunt = run(&workdir, status, "hunt --seeds 0..3 --jobs 1");
+        assert!(status == 0 || text(&hunt["error"]).contains("never.checked"), "{hunt:#}");
+    }
+}
+
+#[test]
 fn the_hooks_of_a_later_version_are_known_and_those_of_an_unseen_program_are_no_pass() {
     let workdir = c_node(&["-DREPRISE_HOOKS"]);
     let later = include_str!("hooks.c").replace("never.asked", "only.in_version_2");

@@ -2,8 +2,8 @@
 
 use super::{Answer, Running, unsupported};
 use crate::Writer;
-use reprise_host::Host;
 use reprise_host::tester::{HookKind, RawHook, Verb};
+use reprise_host::{Host, NodeId};
 
 /// No name, file or condition is longer, so a program that says so has passed something else.
 const TEXT_BYTES_MAX: u64 = 1 << 16;
@@ -27,6 +27,8 @@ pub struct HookCall {
     pub value: u64,
     /// Whether this process has never reached it before.
     pub is_first: bool,
+    /// The machine on which that runs.
+    pub machine: NodeId,
     /// What is known of that process.
     pub writer: Writer,
 }
@@ -58,8 +60,9 @@ impl Running<'_> {
         let hash = xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), kind as u64);
         let key = (self.process().pid, hash);
         let is_first = verb == Verb::Reach && self.reached_hooks.insert(key);
-        let (line, writer) = (line as u32, self.writer());
-        let call = HookCall { verb, kind, name, file, line, condition, value, is_first, writer };
+        let (line, machine, writer) = (line as u32, self.node, self.writer());
+        let call =
+            HookCall { verb, kind, name, file, line, condition, value, is_first, machine, writer };
         let answer_hook = self.image.answer_hook;
         Ok(answer_hook(&call, self.host).into())
     }
