@@ -13,7 +13,7 @@ const HUNT: &str = "hunt --seeds 0..30 --jobs 1";
 
 fn describe(workdir: &Workdir, program: &str, mistake: &str) {
     let node = format!("[[node]]\nprogram = '{program}'\nargs = ['{mistake}']");
-    workdir.write("reprise.toml", &format!("{node}\n{PROFILE}"));
+    workdir.write("reprise.toml", &format!("name = 'hooked'\n{node}\n{PROFILE}"));
 }
 
 fn succeed(workdir: &Workdir, command: &mut Command) {
@@ -153,8 +153,12 @@ fn a_probe_that_must_be_reached_keeps_a_hunt_from_passing() {
 #[test]
 fn a_hunt_that_never_makes_a_clients_check_is_no_pass() {
     let workdir = c_node(&["-DREPRISE_HOOKS"]);
-    let node = "[[node]]\nprogram = 'sleep'\nargs = ['999']\nready_check = ['true']";
-    let system = format!("{node}\n[[client]]\nprogram = './node'\n{PROFILE}");
+    let script = "/node & v=0; while sleep 0.3; do v=$((v+1)); \
+                  printf \"history: 1 %s\\n\" \"write k $v\" ok \"read k\" \"ok $v\"; done";
+    let system = format!(
+        "read_only.'/node' = 'node'\n[[node]]\nprogram = 'sleep'\nargs = ['999']\n\
+         [[client]]\nprogram = 'sh'\nargs = ['-c', '{script}']\n{PROFILE}"
+    );
     for (exempt, status) in [("'updates are whole'", 2), ("'never.checked'", 0)] {
         workdir.write("reprise.toml", &format!("may_not_reach = [{exempt}]\n{system}"));
         let hunt = run(&workdir, status, "hunt --seeds 0..3 --jobs 1");
