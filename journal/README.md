@@ -27,8 +27,12 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [io_uring on the kernel's own threads](io-uring-workers.md)
 - [One x86 decoder](one-x86-decoder.md)
 - [Running servers as installed](running-as-installed.md)
+- [A shared folder lies on one node's disk](shared-folders.md)
+- [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
+- [A ready-made S3](ready-made-s3.md)
+- [AddressSanitizer in one address space](address-sanitizer.md)
 - [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
-- [Explaining what the servers did](explaining-executables.md)
+- [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
@@ -64,6 +68,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [What a hunt of executables costs](cost-of-executables.md)
 - [Fewer restarts of a run](fewer-restarts.md)
+- [Small savings in a run](small-savings-in-a-run.md)
+- [Compiling less before the first hunt](a-quick-start.md)
 
 ## Hunting
 
@@ -91,6 +97,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Precedents and abstract states](precedents-and-states.md)
+- [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
 - [Reaching a system's limits](reaching-limits.md)
@@ -126,7 +133,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Planting leaks and bugs](planting-leaks-and-bugs.md)
 - [Thirteen bugs written without reading the fault generator](zoo-bugs-written-blind.md)
 - [What mechanical mutants showed](mutants.md)
-- [Checking more than linearizability](history-checks.md)
+- [Checking more than linearizability](history-checks.md), and [seeing behind an ignored anomaly](behind-ignored-cycles.md)
 - [Final commands, and the user's own checker](final-commands.md)
 - [A client's exit and an uncaught exception are findings](exits-and-exceptions.md)
 - [An assertion that is never hit is no pass](unreached-assertions.md)

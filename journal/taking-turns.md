@@ -18,4 +18,8 @@ This applies only while searching users outnumber cores.
 
 Longer leases would have raised the useful share alone, and the wait with it. Stopping a process in mid-run would bound the wait even with slow runs, but a run's time limit would then have to leave out the stops.
 
-`reprise/farm/bench.py crowd` measures both figures.
+`reprise/farm/bench.py crowd` measures both figures. With 40 users on four cores the longest wait fell from 57 to 79 s to 22 s. Useful work is 80 to 82%, which misses the goal of 85%; where the rest goes has not been traced.
+
+## Idle cores on a followed branch
+
+`bench.py follow` showed a quarter of the cores idle in the first minutes on chainkv with three bugs, and more the more shrinks were under way. A shrink borrows seven cores, which wait between its rounds. That is worth it to a user who is waiting, but not to a standing hunt, so a background hunt that is still searching now borrows none.
