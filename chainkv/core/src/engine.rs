@@ -269,6 +269,9 @@ pub trait View: Keys + Send + Sync {
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
 
+    /// The same, if that takes no disk call.
+    fn get_cached(&self, key: &[u8]) -> Option<Option<Bytes>>;
+
     /// Drops it, and removes the files that nothing needs any more. That may take long.
     fn release(self: Arc<Self>) -> Result<(), DiskError>;
 }

@@ -211,6 +211,7 @@ fn advance(
     loop {
         protocol.advance(io)?;
         gateway.follow(io, protocol.route);
+        gateway.unsent.drain(..).for_each(|submission| protocol.submit(io, submission));
         if gateway.take_has_sent() {
             protocol.await_answer(io);
         }

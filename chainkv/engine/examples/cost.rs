@@ -10,6 +10,7 @@
 mod common;
 
 use chainkv_core::Settings;
+use chainkv_engine::Cores;
 use common::{RECORD_BYTES, measure, record, zipf};
 use reprise::Rng;
 use reprise_host::os::Directory;
@@ -30,22 +31,27 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         settings.set(name, value.parse()?)?;
     }
     let disk = Arc::new(Directory::lock(directory.as_ref())?);
-    let (mut engine, mut rng) = (chainkv_engine::open(disk, "state", &settings, 0)?, Rng::new(1));
+    let (mut engine, mut rng) =
+        (chainkv_engine::open_on(Cores::Several, disk, "state", &settings, 0)?, Rng::new(1));
     let mut write_round = |key: &mut dyn FnMut(u64) -> u64| {
-        measure("wchar", || {
+        let mut merging = (0.0, 0.0);
+        let whole = measure("wchar", || {
             for first in (0..keys).step_by(batch as usize) {
                 let mut keys = Vec::from_iter((first..keys.min(first + batch)).map(&mut *key));
                 keys.sort_unstable();
                 engine.checkpoint(keys.into_iter().map(record).collect(), b"").unwrap();
-                engine.merge_all().unwrap();
+                let (seconds, bytes) = measure("wchar", || engine.merge_all().unwrap());
+                merging = (merging.0 + seconds, merging.1 + bytes);
             }
-        })
+        });
+        (whole, merging.1 / merging.0)
     };
-    let report = |what, (seconds, bytes): (f64, f64)| {
+    let report = |what, ((seconds, bytes), merge_rate): ((f64, f64), f64)| {
         println!(
-            "{what}: {:.1} bytes written for each, {:.0} MB/s",
+            "{what}: {:.1} bytes written for each, {:.0} MB/s; merges write {:.0} MB/s",
             bytes / data,
-            data / seconds / 1e6
+            data / seconds / 1e6,
+            merge_rate / 1e6
         )
     };
     report("load in order", write_round(&mut |key| key));

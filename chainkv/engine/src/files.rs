@@ -4,11 +4,11 @@
 //! so a cache of them would mostly miss, and readers would share its lock.
 
 use crate::cache::{Cache, Priority};
-use crate::{Result, lock};
+use crate::{Cores, Result, lock};
 use bytes::Bytes;
 use chainkv_core::Settings;
 use chainkv_core::codec::layout;
-use chainkv_core::engine::FileId;
+use chainkv_core::engine::{FileId, StorageError};
 use reprise_host::{Disk, DiskError, File};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
@@ -37,6 +37,7 @@ impl Pointer {
 pub struct Files {
     pub disk: Arc<dyn Disk>,
     pub settings: Settings,
+    pub cores: Cores,
     pub next_number: AtomicU64,
     pub written_bytes: AtomicU64,
     origin: u64,
@@ -58,10 +59,19 @@ impl Drop for Pin {
 }
 
 impl Files {
-    pub fn new(disk: Arc<dyn Disk>, settings: Settings, origin: u64) -> Arc<Files> {
+    pub fn new(disk: Arc<dyn Disk>, settings: Settings, cores: Cores, origin: u64) -> Arc<Files> {
         let (cache, unneeded) = (Cache::new(settings.cache_bytes as usize), Some(vec![]).into());
         let (next_number, written_bytes) = Default::default();
-        Arc::new(Files { disk, settings, next_number, written_bytes, origin, cache, unneeded })
+        Arc::new(Files {
+            disk,
+            settings,
+            cores,
+            next_number,
+            written_bytes,
+            origin,
+            cache,
+            unneeded,
+        })
     }
 
     /// A file must have only one pin.
@@ -102,5 +112,32 @@ impl Pin {
             Some(block) => Ok(block),
             None => self.read(at).inspect(|block| cache.insert(place, block, priority)),
         }
+    }
+}
+
+/// How far a lookup goes for a block.
+pub trait Reach {
+    type Error;
+
+    fn read(file: &Pin, at: Pointer, priority: Priority) -> Result<Bytes, Self::Error>;
+}
+
+pub struct ToDisk;
+pub struct ToCache;
+pub struct NotCached;
+
+impl Reach for ToDisk {
+    type Error = StorageError;
+
+    fn read(file: &Pin, at: Pointer, priority: Priority) -> Result<Bytes> {
+        file.read_cached(at, priority)
+    }
+}
+
+impl Reach for ToCache {
+    type Error = NotCached;
+
+    fn read(file: &Pin, at: Pointer, priority: Priority) -> Result<Bytes, NotCached> {
+        file.files.cache.get((file.id, at.offset), priority).ok_or(NotCached)
     }
 }

@@ -3,6 +3,7 @@
 //! ```text
 //! tree       Engine: commits checkpoints and merges
 //! merge      which tables to merge next, and the merging
+//! cores      running the parts of a merge side by side
 //! waste      finding space that small entries hide
 //! manifest   the one file that changes, which names all the others
 //! version    View: the runs of one checkpoint
@@ -17,13 +18,14 @@
 //! Whatever points to some bytes holds their checksum, so the manifest vouches for every byte, and a
 //! lost write fails like any other damage. `docs/chainkv/storage.md` has the format and the costs.
 //!
-//! The crate starts no thread, reads no clock and draws no random number, so the same calls
-//! always make the same disk operations.
+//! The crate reads no clock and draws no random number. On [one core](Cores::One) it starts no thread
+//! either, so the same calls always make the same disk operations.
 
 extern crate alloc;
 
 mod block;
 mod cache;
+mod cores;
 mod cursor;
 mod files;
 mod filter;
@@ -37,7 +39,8 @@ mod version;
 mod waste;
 mod writer;
 
-pub use tree::open;
+pub use cores::Cores;
+pub use tree::{open, open_on};
 
 use std::sync::{Mutex, MutexGuard};
 

@@ -4,6 +4,8 @@
 //! size of the last. Whatever is furthest over its target goes first: the fresh runs into the first
 //! level, or one table of a level into the next. Entries only ever move to the next older run, so a
 //! key's newer entry stays ahead of its older ones. Each stack of levels has its own targets.
+//!
+//! A step is cut into parts between the tables that it rewrites, and those can run side by side.
 
 use crate::cursor::walk;
 use crate::run::{Run, bytes_of};
@@ -23,6 +25,8 @@ const JOB_CHECKPOINTS: u64 = 4;
 /// While the data fills from `TABLES_FEW` to `TABLES_MANY` tables, each has `table_bytes`.
 const TABLES_FEW: u64 = 32;
 const TABLES_MANY: u64 = 256;
+/// The most parts of one step, and so the most cores that a merge takes.
+const PARTS_MAX: usize = 4;
 
 /// What one step merges.
 pub enum Source {
@@ -43,6 +47,16 @@ struct Upper<'a> {
     /// The entries of any other are left out.
     stack: Stack,
     bytes: u64,
+    /// The room that the step may take.
+    room: u64,
+}
+
+/// The keys of one part of a step.
+struct Part<'a> {
+    lower: &'a [Arc<Table>],
+    first: &'a [u8],
+    /// The next part's first.
+    end: Option<&'a [u8]>,
 }
 
 /// What a job has made.
@@ -164,7 +178,7 @@ impl Version {
             }
             let lower = rewritten(&levels[0], &extent, table_bytes);
             bytes += extent.bytes + bytes_of(&levels[0].tables[lower.clone()]);
-            let upper = Upper { tables: &tables, stack, bytes: extent.bytes };
+            let upper = Upper { tables: &tables, stack, bytes: extent.bytes, room };
             self.merge_into(0, upper, lower, None, table_bytes)?;
         }
         Ok(bytes)
@@ -196,7 +210,7 @@ impl Version {
         let last_key = (end < lower.end).then(|| &next.tables[end - 1].info.last[..]);
         lower.end = lower.end.min(end);
 
-        let upper = Upper { tables, stack, bytes: bytes_of(tables) };
+        let upper = Upper { tables, stack, bytes: bytes_of(tables), room };
         let bytes = upper.bytes + bytes_of(&next.tables[lower.clone()]);
         let rest = if lower.is_empty() && tables[0].info.counts.deletions == 0 {
             self.levels[stack as usize][level + 1] = next.replace(lower, tables);
@@ -220,24 +234,48 @@ impl Version {
     ) -> Result<Vec<Arc<Table>>> {
         let levels = &mut self.levels[upper.stack as usize];
         let (run, is_last) = (&levels[level], level + 1 == levels.len());
-        // Equal shares leave no tiny table at the end.
-        let bytes = upper.bytes + bytes_of(&run.tables[lower.clone()]);
-        let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
-        let [mut merged, mut rest] = [share, u64::MAX].map(|it| Writer::new(&self.files, it));
-        let runs = upper.tables.chunks(1).chain([&run.tables[lower.clone()]]);
-        walk(runs, upper.stack.first_key(), |(key, value), _| {
-            if Stack::of(key) != upper.stack {
-                // Other keys go on after the IDs.
-                return Ok(upper.stack == Stack::Data);
-            } else if last_key.is_some_and(|last| key > last) {
-                rest.add((key, value))?;
-            } else if value.is_some() || !is_last {
-                merged.add((key, value))?;
-            }
-            Ok(true)
+        let (files, parts) = (&self.files, upper.divide(&run.tables[lower.clone()], table_bytes));
+        let made = files.cores.run(&parts, |part| {
+            // Equal shares leave no tiny table at the end.
+            let bytes = upper.bytes / parts.len() as u64 + bytes_of(part.lower);
+            let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
+            let [mut merged, mut rest] = [share, u64::MAX].map(|bytes| Writer::new(files, bytes));
+            walk(upper.tables.chunks(1).chain([part.lower]), part.first, |(key, value), _| {
+                if part.end.is_some_and(|end| key >= end) {
+                    return Ok(false);
+                } else if Stack::of(key) != upper.stack {
+                    // Other keys go on after the IDs.
+                    return Ok(upper.stack == Stack::Data);
+                } else if last_key.is_some_and(|last| key > last) {
+                    rest.add((key, value))?;
+                } else if value.is_some() || !is_last {
+                    merged.add((key, value))?;
+                }
+                Ok(true)
+            })?;
+            Ok((merged.finish()?, rest.finish()?))
         })?;
-        levels[level] = run.replace(lower, &merged.finish()?);
-        rest.finish()
+        let (merged, rest): (Vec<_>, Vec<_>) = made.into_iter().unzip();
+        levels[level] = run.replace(lower, &merged.concat());
+        Ok(rest.concat())
+    }
+}
+
+impl Upper<'_> {
+    /// Cuts its merge with `lower` into parts of at least a table's size. Where room is short there is only
+    /// one, since parts that each found room for their next write could together take the log's.
+    fn divide<'a>(&self, lower: &'a [Arc<Table>], table_bytes: u64) -> Vec<Part<'a>> {
+        let has_room = self.bytes + bytes_of(lower) <= self.room;
+        let most = if has_room { PARTS_MAX.min(lower.len()) } else { 1 };
+        let count = most.min((bytes_of(lower) / table_bytes) as usize).max(1);
+        let start = |part: usize| part * lower.len() / count;
+        let first_key = |part| lower.get(start(part)).map(|table| &table.info.first[..]);
+        let part = |part| Part {
+            lower: &lower[start(part)..start(part + 1)],
+            first: first_key(part).filter(|_| part > 0).unwrap_or(self.stack.first_key()),
+            end: first_key(part + 1),
+        };
+        (0..count).map(part).collect()
     }
 }
 

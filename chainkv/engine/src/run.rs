@@ -2,7 +2,7 @@
 //! checkpoint's table until it is merged.
 
 use crate::Result;
-use crate::files::Pin;
+use crate::files::{Pin, Reach};
 use crate::filter::Fingerprint;
 use crate::table::{Counts, Table};
 use bytes::Bytes;
@@ -53,14 +53,14 @@ impl Run {
     }
 
     /// As [`Table::get`].
-    pub fn get(
+    pub fn get<R: Reach>(
         &self,
         key: &[u8],
         fingerprint: Fingerprint,
         is_oldest: bool,
-    ) -> Result<Option<Option<Bytes>>> {
+    ) -> Result<Option<Option<Bytes>>, R::Error> {
         let table = self.tables.get(self.tables.partition_point(|it| *it.info.last < *key));
         let table = table.filter(|table| *table.info.first <= *key);
-        table.map_or(Ok(None), |table| table.get(key, fingerprint, is_oldest))
+        table.map_or(Ok(None), |table| table.get::<R>(key, fingerprint, is_oldest))
     }
 }

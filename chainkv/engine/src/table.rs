@@ -10,7 +10,7 @@
 use crate::Result;
 use crate::block::Block;
 use crate::cache::Priority;
-use crate::files::{Pin, Pointer};
+use crate::files::{Pin, Pointer, Reach};
 use crate::filter::{self, Fingerprint};
 use bytes::Bytes;
 use chainkv_core::codec::layout;
@@ -74,27 +74,28 @@ impl Table {
     ///
     /// The oldest run has most of the keys, so its filters would take most of the cache, only to
     /// spare missing keys their one read. They are used only if that read would be a long one.
-    pub fn get(
+    pub fn get<R: Reach>(
         &self,
         key: &[u8],
         fingerprint: Fingerprint,
         is_oldest: bool,
-    ) -> Result<Option<Option<Bytes>>> {
-        let top = self.block(self.info.top, Priority::Index)?;
+    ) -> Result<Option<Option<Bytes>>, R::Error> {
+        let block = |at, priority| R::read(&self.file, at, priority).map(Block::new);
+        let top = block(self.info.top, Priority::Index)?;
         let partition: Partition = top.child(top.floor(key));
         let is_ruled_out = || {
-            let filter = self.file.read_cached(partition.filter, Priority::Index);
+            let filter = R::read(&self.file, partition.filter, Priority::Index);
             filter.map(|filter| !filter::may_hold(&filter, fingerprint))
         };
         if !is_oldest && is_ruled_out()? {
             return Ok(None);
         }
-        let index = self.block(partition.index, Priority::Index)?;
+        let index = block(partition.index, Priority::Index)?;
         let at: Pointer = index.child(index.floor(key));
         if is_oldest && at.length > 2 * BLOCK_BYTES && is_ruled_out()? {
             return Ok(None);
         }
-        let data = self.block(at, Priority::Data)?;
+        let data = block(at, Priority::Data)?;
         let (found, value) = data.entry(data.floor(key));
         Ok((found == key).then(|| value.map(Bytes::copy_from_slice)))
     }

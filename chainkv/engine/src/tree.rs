@@ -5,21 +5,32 @@ use crate::merge::Outcome;
 use crate::run::Run;
 use crate::version::Version;
 use crate::writer::Writer;
-use crate::{Result, manifest};
+use crate::{Cores, Result, manifest};
 use bytes::Bytes;
 use chainkv_core::Settings;
 use chainkv_core::engine::{Change, Engine, Merge, Merged, StorageError, View, draft_name};
 use reprise_host::{Disk, DiskError};
 use std::sync::Arc;
 
-/// Opens an engine, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes.
+/// Opens an engine, as [`OpenEngine`](chainkv_core::engine::OpenEngine) describes. It merges on one core.
 pub fn open(
     disk: Arc<dyn Disk>,
     name: &str,
     settings: &Settings,
     origin: u64,
 ) -> Result<Box<dyn Engine>> {
-    let version = Arc::new(manifest::read(Files::new(disk, *settings, origin), name)?);
+    open_on(Cores::One, disk, name, settings, origin)
+}
+
+/// The same, with a choice of cores. The tables that it makes hold the same entries either way.
+pub fn open_on(
+    cores: Cores,
+    disk: Arc<dyn Disk>,
+    name: &str,
+    settings: &Settings,
+    origin: u64,
+) -> Result<Box<dyn Engine>> {
+    let version = Arc::new(manifest::read(Files::new(disk, *settings, cores, origin), name)?);
     Ok(Box::new(Tree {
         name: name.into(),
         version,

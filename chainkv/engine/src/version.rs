@@ -1,7 +1,7 @@
 //! The store's [`View`]: the runs that one manifest names. The newest that has a key decides.
 
 use crate::cursor::walk;
-use crate::files::Files;
+use crate::files::{Files, Reach, ToCache, ToDisk};
 use crate::filter::Fingerprint;
 use crate::run::Run;
 use crate::stack::Stack;
@@ -39,6 +39,17 @@ impl Version {
     /// Those that may have a key of this stack, newest first.
     pub fn runs_of(&self, stack: Stack) -> impl DoubleEndedIterator<Item = &Arc<Run>> {
         self.fresh.iter().chain(&self.levels[stack as usize])
+    }
+
+    fn find<R: Reach>(&self, key: &[u8]) -> Result<Option<Bytes>, R::Error> {
+        let fingerprint = Fingerprint::of(key);
+        let mut runs = self.runs_of(Stack::of(key)).peekable();
+        while let Some(run) = runs.next() {
+            if let Some(value) = run.get::<R>(key, fingerprint, runs.peek().is_none())? {
+                return Ok(value);
+            }
+        }
+        Ok(None)
     }
 
     fn tables(&self) -> impl Iterator<Item = FileInfo> {
@@ -79,7 +90,7 @@ impl View for Version {
         let mut count = oldest.counts.values - oldest.counts.reserved;
         walk(newer.map(|run| &run.tables[..]), &[], |(key, value), _| {
             if !RESERVED_KEYS.contains(&key) {
-                let old = oldest.get(key, Fingerprint::of(key), true)?.flatten();
+                let old = oldest.get::<ToDisk>(key, Fingerprint::of(key), true)?.flatten();
                 count = count + u64::from(value.is_some()) - u64::from(old.is_some());
             }
             Ok(true)
@@ -93,14 +104,11 @@ impl View for Version {
     }
 
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>> {
-        let fingerprint = Fingerprint::of(key);
-        let mut runs = self.runs_of(Stack::of(key)).peekable();
-        while let Some(run) = runs.next() {
-            if let Some(value) = run.get(key, fingerprint, runs.peek().is_none())? {
-                return Ok(value);
-            }
-        }
-        Ok(None)
+        self.find::<ToDisk>(key)
+    }
+
+    fn get_cached(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        self.find::<ToCache>(key).ok()
     }
 
     fn release(self: Arc<Self>) -> Result<(), DiskError> {

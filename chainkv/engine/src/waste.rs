@@ -6,7 +6,7 @@
 
 use crate::Result;
 use crate::block::{Block, entry_bytes};
-use crate::files::Pointer;
+use crate::files::{Pointer, ToDisk};
 use crate::filter::Fingerprint;
 use crate::merge::Source;
 use crate::run::Run;
@@ -100,7 +100,7 @@ fn replacement<'a>(
     key: &[u8],
 ) -> Result<Option<(Place, Option<Bytes>)>> {
     for (age, run) in runs.enumerate().rev() {
-        if let Some(value) = run.get(key, Fingerprint::of(key), false)? {
+        if let Some(value) = run.get::<ToDisk>(key, Fingerprint::of(key), false)? {
             let place = Place { run: age, table: run.overlap(key, key).start };
             return Ok(Some((place, value)));
         }

@@ -2,7 +2,9 @@
 
 use crate::credentials;
 use anyhow::{Context, Result, anyhow, ensure};
+use chainkv_core::engine::OpenEngine;
 use chainkv_core::{Config, NODES, Secrets, SettingError, Settings};
+use chainkv_engine::Cores;
 use reprise_host::NodeId;
 use reprise_host::os::{Addresses, Setup, Tls};
 use serde::{Deserialize, Serialize};
@@ -134,7 +136,10 @@ impl NodeFile {
                 metrics_token: secret(&file.metrics_token_file)?,
             };
             let (setup, settings) = (file.setup(folder)?, settings(&file.settings)?);
-            let (node, cluster, open_engine) = (setup.node, setup.cluster, chainkv_engine::open);
+            let (node, cluster) = (setup.node, setup.cluster);
+            let open_engine: OpenEngine = |disk, name, settings, origin| {
+                chainkv_engine::open_on(Cores::Several, disk, name, settings, origin)
+            };
             let never_frozen = file.never_frozen;
             let config = Config { node, cluster, settings, never_frozen, secrets, open_engine };
             anyhow::Ok((setup, config))

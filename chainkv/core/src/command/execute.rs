@@ -108,14 +108,16 @@ pub(crate) fn write(
     replies: &mut Vec<u8>,
 ) -> Result<u32, StorageError> {
     let (mut may_read, mut executed) = (true, 0);
-    let reply_limit = LazyCell::new(|| match Command::decode_all(commands).last() {
-        Some(Command::ReplyLimit(bytes)) => Some(bytes as usize),
-        _ => None,
+    let reply_limit = LazyCell::new(|| {
+        Command::decode_all(commands).find_map(|command| match command {
+            Command::ReplyLimit(bytes) => Some(bytes as usize),
+            _ => None,
+        })
     });
     for command in Command::decode_all(commands) {
         executed += 1;
         match command {
-            Command::ReplyLimit(_) => return Ok(executed - 1),
+            Command::ReplyLimit(_) | Command::LookedUp(_) => return Ok(executed - 1),
             _ if command.is_read()
                 && let Some(limit) = *reply_limit =>
             {
@@ -204,6 +206,7 @@ fn change<K: Keyspace>(
         | Command::GetMany(_)
         | Command::Exists(_)
         | Command::ReplyLimit(_)
+        | Command::LookedUp(_)
         | Command::Scan { .. }
         | Command::Count => unreachable!("it changes nothing"),
     };

@@ -64,6 +64,9 @@ pub enum Command<'a> {
     /// Not a client's command, and has no reply. It ends a logged request whose reads are not part
     /// of a transaction: execution stops at the first read that follows this many bytes of replies.
     ReplyLimit(u32),
+    /// Not a client's command either, and comes last. It has the values that the request's gateway found for
+    /// the others' keys, which change no result; see `storage/read_once.rs`.
+    LookedUp(&'a [u8]),
     /// One page of `SCAN`: those of the next `count` keys, starting at `from`, that match.
     Scan { from: &'a [u8], count: u32, pattern: &'a [u8] },
     /// `DBSIZE`.
@@ -91,6 +94,7 @@ layout!(enum Command<'a> {
     13: ExpiringTransaction { id, commands },
     14: TransferOnce { from, to, amount, id },
     15: Transaction { id, commands },
+    16: LookedUp(found),
 });
 
 /// When a `SET` takes effect.
@@ -185,7 +189,9 @@ impl<'a> Command<'a> {
     fn can_be_part(&self) -> bool {
         let is_transaction =
             matches!(self, Command::Transaction { .. } | Command::ExpiringTransaction { .. });
-        !is_transaction && !matches!(self, Command::ReplyLimit(_)) && !self.is_scan()
+        !is_transaction
+            && !matches!(self, Command::ReplyLimit(_) | Command::LookedUp(_))
+            && !self.is_scan()
     }
 
     /// Whether an earlier format logged it, with an ID that `expiring_ids.rs` records.
@@ -223,7 +229,8 @@ impl<'a> Command<'a> {
         match self {
             Command::Set { only_if: Condition::Always, .. }
             | Command::SetMany(_)
-            | Command::ReplyLimit(_) => false,
+            | Command::ReplyLimit(_)
+            | Command::LookedUp(_) => false,
             Command::Scan { .. } | Command::Count => false,
             Command::Get(key) => test(key, WHOLE),
             Command::GetMany(keys) => keys.iter().any(|key| test(key, WHOLE)),
@@ -311,7 +318,7 @@ impl<'a> Command<'a> {
             | Command::OldTransferOnce { .. } => 2,
             Command::GetMany(keys) | Command::Exists(keys) | Command::Delete(keys) => keys.len(),
             Command::SetMany(pairs) => pairs.len(),
-            Command::ReplyLimit(_) => 0,
+            Command::ReplyLimit(_) | Command::LookedUp(_) => 0,
             Command::Transaction { id, commands }
             | Command::ExpiringTransaction { id, commands } => {
                 let keys = Command::parts(commands).map(|part| part.key_count());

@@ -59,7 +59,8 @@ impl fmt::Display for Command<'_> {
             | Command::Exists(_)
             | Command::Scan { .. }
             | Command::Count
-            | Command::ReplyLimit(_) => Ok(()),
+            | Command::ReplyLimit(_)
+            | Command::LookedUp(_) => Ok(()),
         }
     }
 }

@@ -161,7 +161,10 @@ impl Gateway {
                 Message::Submit { entry, time_left_ms, is_urgent }
             }
         };
-        send(io, route, &message);
+        match path {
+            Path::Write => self.unsent.push(message.clone()),
+            Path::Read(_) | Path::Range(_) => send(io, route, &message),
+        }
         if buggify!(io.host, "gateway.send_twice") {
             send(io, route, &message);
         }

@@ -26,7 +26,7 @@ mod turns;
 use crate::io::{Io, Timer};
 use crate::protocol::Protocol;
 use crate::window::Window;
-use crate::{Config, LineageId, Member, Route, Secrets, Settings};
+use crate::{Config, LineageId, Member, Message, Route, Secrets, Settings};
 use abandoned::Abandoned;
 use alloc::collections::{BTreeMap, VecDeque};
 use alloc::vec::Vec;
@@ -62,6 +62,8 @@ pub(crate) struct Gateway {
     /// Numbers requests, so that they rise on every lane.
     requests: u64,
     has_sent: bool,
+    /// New requests for the log, which [`Protocol::submit`] sends.
+    pub(crate) unsent: Vec<Message>,
     output: Vec<u8>,
     ticked_at: Option<Instant>,
     /// Whether all clients have been pushed back since then. Only a tick finds one held up for long.
@@ -90,6 +92,7 @@ impl Gateway {
             lineage: LineageId::default(),
             requests: 0,
             has_sent: false,
+            unsent: Vec::new(),
             output: Vec::new(),
             ticked_at: None,
             has_pushed_all_back: false,

@@ -21,6 +21,7 @@ mod reconfiguration;
 mod replication;
 mod report;
 mod room;
+mod submit;
 mod timeouts;
 mod waits;
 
@@ -71,6 +72,7 @@ pub(crate) struct Protocol {
     renewed_at: Instant,
     reads: Reads,
     dear_reads: DearReads,
+    unsent: submit::Unsent,
     reconfiguration: Reconfiguration,
     catch_up: CatchUp,
     room: Room,
@@ -125,6 +127,7 @@ impl Protocol {
             renewed_at: io.host.now(),
             reads: Reads::default(),
             dear_reads: DearReads::default(),
+            unsent: submit::Unsent::new(),
             reconfiguration: Reconfiguration::default(),
             sender: Sender::default(),
             health: Health::new(me.node, settings),
@@ -391,6 +394,7 @@ impl Protocol {
                 self.unless_damaged(io, found)?;
             }
             JobOutput::ReadLookedUp(id, found) => self.read_looked_up(io, id, found)?,
+            JobOutput::ReadOnce(number, share) => self.share_read(io, number, share)?,
             JobOutput::Scanned(id, page) => self.scanned(io, id, page)?,
             JobOutput::PartCounted(part, keys) => self.part_counted(io, part, keys)?,
             JobOutput::LogRead(peer, answer) => {

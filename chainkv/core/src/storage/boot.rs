@@ -128,6 +128,7 @@ impl Store {
             committed: checkpoint.index,
             checkpoint,
             next_checkpoint: checkpoint,
+            remembers_after: checkpoint.index,
             unsaved_bytes: 0,
             merges_awaited: 0,
             has_awaited_merge: false,

@@ -47,6 +47,7 @@ impl Store {
         (self.committed, self.checkpoint, self.unsaved_bytes) = (position.index, position, 0);
         (self.lookups, self.loans) = Default::default();
         self.log.unsound_to = 0;
+        self.remembers_after = position.index;
         self.counts = Default::default();
         self.damage.forget();
         outdated

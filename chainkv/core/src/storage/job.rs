@@ -2,7 +2,7 @@
 
 use crate::engine::{Engine, FailedRead, Merged, StorageError};
 use crate::storage::{
-    Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed, Suffix,
+    Found, Incoming, Loan, Log, PartId, PartialFile, ReadError, Scrubbed, Share, Suffix,
 };
 use crate::{Message, ReadId};
 use alloc::boxed::Box;
@@ -45,6 +45,8 @@ pub(crate) enum JobOutput {
     WritesLookedUp(Found),
     /// Keys for a read at the tail.
     ReadLookedUp(ReadId, Found),
+    /// Keys for a request that this node is about to submit.
+    ReadOnce(u64, Result<Share, StorageError>),
     /// The encoded reply to a `SCAN`.
     Scanned(ReadId, Result<Vec<u8>, StorageError>),
     /// What a part adds to the number of keys.

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use reprise_host::{Host, buggify, sometimes};
 
 /// A lookup keeps this much of any value, in case another command wants it.
-const SHORT_BYTES: usize = 256;
+pub(super) const SHORT_BYTES: usize = 256;
 /// It passes over keys of which more is needed, once it holds this much of such values.
 const LONG_BYTES_MAX: usize = 2 << 20;
 /// A value takes one more read of the disk for each this many bytes.
@@ -39,10 +39,12 @@ pub(super) struct Lookups {
     under_way: usize,
     /// How many of them are for the next entry to be applied.
     pub(super) for_writes: usize,
+    /// How many more there are for requests that have yet to be submitted; see `read_once.rs`.
+    pub(super) for_gateway: usize,
     /// The index that had been applied when the last round of those began.
     pub(super) last_round: Option<u64>,
     /// Ticks since one ended, or since there was none.
-    ticks_waited: u64,
+    pub(super) ticks_waited: u64,
     /// The index that had been applied when a lookup for entries last met damage.
     failed_at: Option<u64>,
     /// Whether that was since the last tick, so that it is too soon to try again.
@@ -99,7 +101,7 @@ impl Store {
     }
 
     /// Whether an earlier format may have recorded IDs, among which each new one must be looked up.
-    fn may_have_old_ids(&self) -> bool {
+    pub(super) fn may_have_old_ids(&self) -> bool {
         self.table.in_memory(expiring_ids::COUNT_KEY, WHOLE) != Some(None)
     }
 
@@ -206,6 +208,7 @@ impl Store {
         if self.lookups.for_writes > 0 || self.lookups.is_resting {
             return false;
         }
+        self.take_carried_values(host);
         let (applied, mut keys) = (Some(self.applied().index), self.wanted_by_next());
         if keys.is_empty() {
             return true;
@@ -256,8 +259,11 @@ impl Store {
         // syncs.
         self.list_keys(commands, usize::MAX, &mut keys);
         while let Some(later) = entries.next().filter(|_| keys.len() < WRITE_KEYS) {
-            self.list_keys(later.commands(), usize::MAX, &mut keys);
+            if !self.carries_values(later) {
+                self.list_keys(later.commands(), usize::MAX, &mut keys);
+            }
         }
+        keys.retain(|wanted| !self.table.is_given(&wanted.key, wanted.bytes));
         keys
     }
 
@@ -283,12 +289,12 @@ impl Store {
 
     /// How many lookups are waiting for the disk.
     pub(crate) fn lookups_under_way(&self) -> usize {
-        self.lookups.under_way
+        self.lookups.under_way + self.lookups.for_gateway
     }
 
     /// Whether any lookup holds a view of the engine.
     pub(super) fn is_looking_up(&self) -> bool {
-        self.lookups.under_way > 0
+        self.lookups_under_way() > 0
     }
 
     /// To be called at each tick. Returns whether lookups have stood still since the last.

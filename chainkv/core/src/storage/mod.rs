@@ -26,6 +26,7 @@ mod outdated;
 mod outgoing;
 mod overwrite;
 mod probe;
+mod read_once;
 mod replies;
 mod saving;
 mod scan;
@@ -59,6 +60,7 @@ pub(crate) use lookups::{Found, SavedSince};
 pub use offline::{Recovered, recover};
 pub(crate) use outgoing::{Catalog, Loan};
 pub(crate) use overwrite::{Suffix, Unsettled};
+pub(crate) use read_once::{Reading, Share};
 pub(crate) use scrub::Scrubbed;
 pub(crate) use seat_file::SeatFile;
 pub use segment_format::{SegmentFormat, segment_number};
@@ -107,6 +109,8 @@ pub(crate) struct Store {
     /// The last entry in the durable checkpoint, and in the one being written.
     checkpoint: Position,
     next_checkpoint: Position,
+    /// The table has every change after this index in memory.
+    remembers_after: u64,
     /// The weight of the entries applied since the latest checkpoint began.
     unsaved_bytes: u64,
     unsaved_age: UnsavedAge,

@@ -52,6 +52,10 @@ impl Store {
         let settings = &self.config.settings;
         self.table.checkpoints.log_room =
             CHECKPOINTS_OF_LOG_ROOM * settings.checkpoint_bytes + settings.segment_bytes;
+        if let Some(saved) = self.table.forget_saved() {
+            self.release(host, self.table.view().clone(), saved);
+        }
+        self.remembers_after = self.checkpoint.index;
         self.table.begin_checkpoint(host, self.summary.encode(Owner::of(&self.config)));
         self.next_checkpoint = self.summary.applied;
         (self.unsaved_bytes, self.merges_awaited, self.unsaved_age.ticks) = (0, 0, 0);
@@ -111,9 +115,9 @@ impl Store {
         view: Arc<dyn View>,
         pinned: [Option<u64>; 2],
     ) {
-        let changes = self.table.end_checkpoint();
+        self.table.end_checkpoint();
         let old = self.table.replace_view(view);
-        self.release(host, old, changes);
+        self.release(host, old, ());
         self.lookups.last_round = None;
         self.checkpoint = self.next_checkpoint;
         sometimes!(host, self.is_full(), "checkpoint.held_up_writes");

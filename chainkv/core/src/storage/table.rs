@@ -3,6 +3,7 @@
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::key::Key;
+use super::lookups::SHORT_BYTES;
 use super::values::Values;
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
@@ -19,6 +20,10 @@ pub(super) struct Table {
     pub(super) recent_bytes: u64,
     /// The changes that a checkpoint job is writing.
     frozen: Option<Arc<Changes>>,
+    /// The same once it has ended, and until the next begins. Values that entries carry may be older than those.
+    saved: Option<Arc<Changes>>,
+    /// What `view` is known to hold of the next entry's keys, without a lookup.
+    given: Values,
     /// What lookups have lately found in `view`.
     found: Values,
     /// What they have found for the next entries. Other lookups cannot push it out.
@@ -31,9 +36,19 @@ impl Table {
     /// `hash_key` should be secret, so that clients cannot choose keys that collide.
     pub(super) fn new(engine: Box<dyn Engine>, hash_key: u64) -> Table {
         let recent = Changes::new(0, FixedState::with_seed(hash_key));
-        let [found, held] = [(); 2].map(|()| Values::new(FixedState::with_seed(hash_key)));
+        let [given, found, held] = [(); 3].map(|()| Values::new(FixedState::with_seed(hash_key)));
         let (view, checkpoints) = (engine.view(), Checkpoints::new(engine));
-        Table { recent, recent_bytes: 0, frozen: None, found, held, view, checkpoints }
+        Table {
+            recent,
+            recent_bytes: 0,
+            frozen: None,
+            saved: None,
+            given,
+            found,
+            held,
+            view,
+            checkpoints,
+        }
     }
 
     pub(super) fn view(&self) -> &Arc<dyn View> {
@@ -54,11 +69,49 @@ impl Table {
         self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key))
     }
 
+    /// Whether a key has changed since the latest checkpoint began.
+    pub(super) fn has_changed_lately(&self, key: &[u8]) -> bool {
+        self.recent.get(&Key::new(key)).is_some()
+    }
+
+    /// A key's value, if it is among any of the changes that memory holds.
+    pub(super) fn remembered(&self, key: &[u8]) -> Option<Option<&[u8]>> {
+        let key = &Key::new(key);
+        self.changed(key).or_else(|| self.saved.as_ref()?.get(key))
+    }
+
+    /// Makes the first `bytes` bytes of a key readable if they are among the saved changes, or else if
+    /// its value from before all the changes in memory is `carried`.
+    pub(super) fn give(&mut self, key: &[u8], bytes: usize, carried: Option<Option<&[u8]>>) {
+        let key = Key::new(key);
+        if self.changed(&key).is_some() || self.given.get(&key, bytes).is_some() {
+            return;
+        }
+        let saved = self.saved.as_ref().and_then(|saved| saved.get(&key));
+        let Some(value) = saved.or(carried) else { return };
+        let front = value.map(|value| &value[..value.len().min(bytes.saturating_add(1))]);
+        if front.is_none_or(|front| front.len() <= SHORT_BYTES) {
+            self.given.insert(key.into_owned(), front.map(Bytes::copy_from_slice), bytes);
+        }
+    }
+
+    pub(super) fn is_given(&self, key: &[u8], bytes: usize) -> bool {
+        self.given.get(&Key::new(key), bytes).is_some()
+    }
+
+    pub(super) fn forget_given(&mut self) {
+        self.given.clear();
+    }
+
+    pub(super) fn forget_saved(&mut self) -> Option<Arc<Changes>> {
+        self.saved.take()
+    }
+
     /// A key's value, if its first `bytes` bytes can be read without the engine now.
     pub(super) fn in_memory(&self, key: &[u8], bytes: usize) -> Option<Option<&[u8]>> {
         let key = &Key::new(key);
         let found = || self.found.get(key, bytes).or_else(|| self.held.get(key, bytes));
-        self.changed(key).or_else(found)
+        self.changed(key).or_else(|| self.given.get(key, bytes)).or_else(found)
     }
 
     pub(super) fn no_values(&self) -> Values {
@@ -119,10 +172,11 @@ impl Table {
         self.checkpoints.begin(host, Arc::new(move || sorted(&frozen)), summary);
     }
 
-    /// Gives the changes that are now saved. The view must be replaced next.
-    pub(super) fn end_checkpoint(&mut self) -> Option<Arc<Changes>> {
+    /// The view must be replaced next.
+    pub(super) fn end_checkpoint(&mut self) {
+        self.given.clear();
         (self.found, self.held) = (self.no_values(), self.no_values());
-        self.frozen.take()
+        self.saved = self.frozen.take();
     }
 
     pub(super) fn replace_view(&mut self, view: Arc<dyn View>) -> Arc<dyn View> {

@@ -25,6 +25,11 @@ impl Values {
         Values { map: hashbrown::HashMap::with_hasher(hasher), weight: 0 }
     }
 
+    pub(super) fn clear(&mut self) {
+        self.map.clear();
+        self.weight = 0;
+    }
+
     /// The key's value, if its first `bytes` bytes are known.
     pub(super) fn get(&self, key: &Key<&[u8]>, bytes: usize) -> Option<Option<&[u8]>> {
         self.map.get(key).filter(|it| it.covers >= bytes).map(|it| it.front.as_deref())

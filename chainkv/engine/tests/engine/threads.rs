@@ -4,9 +4,10 @@
 #![allow(clippy::disallowed_methods, reason = "real threads are the point")]
 
 use crate::device::Device;
-use crate::model::{open, tiny};
+use crate::model::{MANIFEST, open, tiny};
 use bytes::Bytes;
 use chainkv_core::engine::{Change, View};
+use chainkv_engine::{Cores, open_on};
 use reprise::Rng;
 use std::sync::{Arc, RwLock};
 use std::thread;
@@ -39,7 +40,7 @@ fn check(view: &dyn View, checkpoint: u64, first: u64) {
 #[test]
 fn readers_on_other_threads_see_their_own_checkpoint_while_later_ones_are_written() {
     let device = Device::new();
-    let mut engine = open(device.clone(), tiny()).unwrap();
+    let mut engine = open_on(Cores::Several, device.clone(), MANIFEST, &tiny(), 0).unwrap();
     engine.checkpoint((0..KEYS).map(|key| change(key, 0)).collect(), b"first").unwrap();
     let latest = Arc::new(RwLock::new((0, engine.view())));
 

@@ -246,6 +246,7 @@ pub fn logged_command(command: &core::Command<'_>) -> Option<Command> {
         | core::Command::ExpiringTransfer { .. }
         | core::Command::ExpiringTransaction { .. }
         | core::Command::ReplyLimit(_)
+        | core::Command::LookedUp(_)
         | core::Command::Scan { .. }
         | core::Command::Count => {
             return None;
