@@ -236,9 +236,10 @@ impl Version {
         let (run, is_last) = (&levels[level], level + 1 == levels.len());
         let (files, parts) = (&self.files, upper.divide(&run.tables[lower.clone()], table_bytes));
         let made = files.cores.run(&parts, |part| {
-            // Equal shares leave no tiny table at the end.
+            // Equal shares leave no tiny table at the end. Their number is mostly rounded down, since
+            // some entries replace others, and tables of different parts are never joined.
             let bytes = upper.bytes / parts.len() as u64 + bytes_of(part.lower);
-            let share = bytes / ((bytes + table_bytes / 2) / table_bytes).max(1);
+            let share = bytes / ((bytes + table_bytes / 4) / table_bytes).max(1);
             let [mut merged, mut rest] = [share, u64::MAX].map(|bytes| Writer::new(files, bytes));
             walk(upper.tables.chunks(1).chain([part.lower]), part.first, |(key, value), _| {
                 if part.end.is_some_and(|end| key >= end) {

@@ -94,10 +94,10 @@ fn batches_with_another_marker_are_refused_unharmed() {
 
 #[test]
 fn an_unknown_entry_or_command_is_refused_unharmed() {
-    let sound = written_by(b"DEL k\n");
+    let sound = written_by(b"SET k v\n");
     let mut files = sound.clone();
-    // A command's number, its count of keys, and the key with its length.
-    rewrite_last_batch(&mut files, |body| *body.iter_mut().nth_back(3).unwrap() = 99);
+    // A command's number, the key and the value with their lengths, and the condition.
+    rewrite_last_batch(&mut files, |body| *body.iter_mut().nth_back(5).unwrap() = 99);
     assert_refused_unharmed(&files, "a command of a later format");
 
     let mut files = sound;

@@ -279,16 +279,17 @@ fn an_unreadable_sector_is_mended_like_rot_and_stops_no_rebuild() {
 
 #[test]
 fn requests_that_meet_rot_on_four_nodes_are_answered_with_no_operator() {
-    for (command, reply) in [
-        ("DBSIZE\n", ":151"),
-        ("SCAN 0 COUNT 1000\n", "key099"),
-        ("GET key000\n", "vvv"),
-        ("SET key000 other NX\n", "$-1"),
+    // A write is looked up by its gateway, which is node 0. Others meet their rot only if that has some too.
+    for (command, reply, rotten) in [
+        ("DBSIZE\n", ":151", 1..5),
+        ("SCAN 0 COUNT 1000\n", "key099", 1..5),
+        ("GET key000\n", "vvv", 1..5),
+        ("SET key000 other NX\n", "$-1", 0..4),
     ] {
         let mut rig = Rig::serving(small(0));
         rig.supervise(Span::secs(5));
         write(&mut rig, 0..150);
-        rig.disks()[1..].iter().for_each(|disk| rot_first_blocks(disk));
+        rig.disks()[rotten].iter().for_each(|disk| rot_first_blocks(disk));
         assert!(insist(&mut rig, command).is_some_and(|it| it.contains(reply)), "{command}");
         rig.wait(Span::secs(60));
         assert!(!set_aside(&rig).is_empty(), "{command}");

@@ -137,14 +137,16 @@ fn known_issue_two_nodes_may_die_at_once_during_a_third_ones_probation() {
     nodes_die_around_repeated_crashes(&[], &[2, 4]);
 }
 
-/// While it is away, the others serve so many `updates` that read its keys.
+/// While it is away, the others serve so many `updates` that read its keys, whose values are too long for an
+/// entry to carry.
 fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
     let mut lab = Lab::new(0);
     lab.settings.log_retain_bytes = 1 << 20;
     lab.start(&ALL);
     lab.recover(&ALL);
     let [head, damaged, rest @ ..] = lab.order_of_chain();
-    (0..40).for_each(|key| lab.set(head, &format!("key{key}"), &"v".repeat(100)));
+    let long = "v".repeat(300);
+    (0..40).for_each(|key| lab.set(head, &format!("key{key}"), &long));
     let disk = lab.disk(damaged);
     let (name, mut bytes) =
         disk.files().into_iter().rfind(|it| it.0.starts_with("table.")).unwrap();
@@ -161,7 +163,7 @@ fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
     assert_eq!(lab.force(&[damaged, head, rest[0]]), "+OK");
     lab.wait(Span::secs(15));
     lab.set(head, "key", "new");
-    let value = format!("{} XX", "w".repeat(100));
+    let value = format!("{long} IFEQ {long}");
     (0..updates).for_each(|nth| lab.set(head, &format!("key{}", nth % 40), &value));
 
     // Its turn to be mended comes before it has caught up.
