@@ -7,6 +7,7 @@ mod answer;
 mod build_choice;
 mod campaign_choice;
 mod commands;
+mod commits;
 mod context;
 mod evidence;
 mod farm;
@@ -16,12 +17,12 @@ mod installation;
 mod jobs;
 mod kept_runs;
 mod lines;
+mod planted;
 mod precedent_choice;
 mod profile;
 mod search_choice;
 mod show;
 mod subject;
-mod system_file;
 mod triage;
 mod view;
 mod visit;
@@ -49,7 +50,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    reprise_farm::worker::run_helper_if_asked();
+    reprise_farm::worker::run_helper_if_asked(farm::GATEKEEPER);
     let Arguments { command, context } = match Arguments::try_parse() {
         Ok(arguments) => arguments,
         Err(error) => return reject_arguments(&error),

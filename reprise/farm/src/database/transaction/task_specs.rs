@@ -7,7 +7,7 @@ use super::Transaction;
 use crate::api::{Assignment, FarmId, Key, LeaseId, LeaseTerms, Priority, Search, Task};
 use crate::database::Error;
 use crate::database::sql::{Json, Later, values};
-use crate::database::state::{JobKind, Progress, Work, span};
+use crate::database::state::{JobKind, Lease, Progress, Work, span};
 use reprise_campaign::{Goal, Mode, SeedRange};
 use reprise_driver::runner::Limits;
 use reprise_driver::triage::FailureType;
@@ -103,17 +103,20 @@ impl Transaction<'_> {
         };
         let (kind, allowance) = (job.map(|it| it.kind.clone()), job.and_then(|it| it.allowance));
         let (campaign, terms, work) = (lease.campaign, self.terms_of(lease), lease.work);
-        let (system, search) = (progress.system.clone(), self.search(progress, work));
+        let (system, search) = (progress.system.clone(), self.search(progress, lease));
         Outline { campaign, terms, limits, expected, work, kind, allowance, system, search }
     }
 
     /// A hunt for the first failure starts on all cores at once. Their first seeds are spread out, so
     /// that short runs have their usual share from the start.
-    fn search(&self, progress: &Progress, work: Work) -> Search {
+    fn search(&self, progress: &Progress, &Lease { work, turn, .. }: &Lease) -> Search {
         let goal = &progress.goal;
         let place = match work {
             Work::Seeds { start, .. } => Some(start - goal.seeds.numbers().start),
             Work::Job(id) if self.jobs[&id].is_search() => None,
+            Work::Job(id) if self.jobs[&id].kind == JobKind::Cover => {
+                return Search { corpus: progress.corpus.clone(), ..Search::default() };
+            }
             Work::Job(_) => return Search::default(),
         };
         let limits =
@@ -130,7 +133,9 @@ impl Transaction<'_> {
             replays_one_in: progress.leases as u32,
             head_start,
             // Otherwise it has room for a second lease behind each core's.
-            keeps_its_core: progress.width().is_some_and(|width| width < 2 * self.cores()),
+            keeps_its_core: turn.is_none()
+                && progress.width().is_some_and(|width| width < 2 * self.cores()),
+            turn,
             sampled: progress.sampled(),
         }
     }
@@ -197,6 +202,10 @@ impl TaskSpecs {
                 },
                 JobKind::Recheck(..) => Task::Recheck(self.subject(job)?),
                 JobKind::Judge => Task::Judge(self.subject(job)?),
+                JobKind::Prepare | JobKind::Conclude(_) => {
+                    Task::Gate { step: self.subject(job)?, base: goal.base.clone() }
+                }
+                JobKind::Cover => Task::Cover(self.subject(job)?),
                 JobKind::Diagram(_) => Task::Diagram(self.subject(job)?),
                 JobKind::Expand(seed, _) => Task::Expand(seed),
                 JobKind::Run(ref loan, ref other_build) => {
@@ -206,7 +215,7 @@ impl TaskSpecs {
         };
         // A coordinator never parses a profile. One that is nested deeply would overflow its stack.
         let mut search = search.clone();
-        if goal.profile.is_none() && matches!(task, Task::Seeds { .. } | Task::ShortRuns(_)) {
+        if goal.profile.is_none() && (task.is_search() || matches!(task, Task::Cover(_))) {
             search.corpus = goal.corpus_name(system);
         }
         let (build_id, goal) = (terms.build.clone(), goal.clone());
