@@ -199,9 +199,8 @@ impl Race {
         counts.any(|by_peer| by_peer.iter().any(|&count| u64::from(count) >= LOSSES_MAX))
     }
 
-    /// Whether two or more of this node's links to the nodes that are `up` are slow, lossy or silent, and
-    /// three other nodes have fewer. Each end of one bad link would blame the other.
-    pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
+    /// How many of a node's links to those that are `up` are slow, lossy or silent.
+    pub(super) fn bad_links(&self, node: NodeId, up: NodeSet) -> usize {
         let misses = |by: NodeId, from: NodeId| {
             self.entrants[by.index()].as_ref().is_some_and(|(times, hears)| {
                 let took = millis(times.links_ms[from.index()]);
@@ -210,12 +209,15 @@ impl Race {
                     || !hears.contains(from)
             })
         };
-        let bad_links = |node| {
-            let links = links_of(node).filter(|&(_, peer)| up.contains(peer));
-            links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
-        };
-        let own = bad_links(self.me);
-        own >= 2 && up.iter().filter(|&node| bad_links(node) < own).count() >= MAJORITY
+        let links = links_of(node).filter(|&(_, peer)| up.contains(peer));
+        links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
+    }
+
+    /// Whether this node has two or more, and three other nodes have fewer. Each end of one bad link would
+    /// blame the other.
+    pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
+        let own = self.bad_links(self.me, up);
+        own >= 2 && up.iter().filter(|&node| self.bad_links(node, up) < own).count() >= MAJORITY
     }
 }
 

@@ -81,6 +81,17 @@ impl Health {
         self.race(now).has_most_bad_links(self.peers.seem_up(now)) && self.others_may_do_better(now)
     }
 
+    /// The first of these nodes that has fewest bad links. Every node's clients need the head and the tail,
+    /// even those of a node that is left out.
+    pub(in crate::protocol) fn best_linked(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        now: Instant,
+    ) -> Option<NodeId> {
+        let (race, up) = (self.race(now), self.peers.seem_up(now));
+        nodes.min_by_key(|&node| race.bad_links(node, up))
+    }
+
     /// Whether three other voters seem to be up, and not slow.
     pub(in crate::protocol) fn others_may_do_better(&self, now: Instant) -> bool {
         let is_fit = |&node: &NodeId| {

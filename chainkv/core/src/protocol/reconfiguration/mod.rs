@@ -253,7 +253,7 @@ impl Protocol {
         if self.reason_to_propose(now).is_some() {
             self.reconfiguration.backing_off = true;
             let hasty = buggify!(io.host, "proposal.no_backoff");
-            let backoff = match self.first_survivor() {
+            let backoff = match self.first_survivor(now) {
                 _ if hasty => Span::ZERO,
                 Some(first) if first == self.me.node => Span::ZERO,
                 Some(_) => BACKOFF / 2 + io.jitter(BACKOFF),
@@ -265,13 +265,14 @@ impl Protocol {
 
     /// All members find together that one is lost or slow. The first of the rest has the longest log, so it
     /// proposes at once, and the others only if it has not.
-    fn first_survivor(&self) -> Option<NodeId> {
+    fn first_survivor(&self, now: Instant) -> Option<NodeId> {
         let (chain, peers) = (&self.membership.as_ref()?.chain, &self.health.peers);
         let has_failed = |&node: &NodeId| {
             peers.lost.contains(node)
                 || peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
         };
-        chain.nodes().find(has_failed).and(chain.nodes().find(|node| !has_failed(node)))
+        chain.nodes().find(has_failed)?;
+        self.health.best_linked(chain.nodes().filter(|node| !has_failed(node)), now)
     }
 
     pub(crate) fn proposer_timer(&mut self, io: &mut Io<'_>) {

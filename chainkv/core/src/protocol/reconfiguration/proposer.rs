@@ -352,6 +352,9 @@ impl Protocol {
         if let Some(last) = self.store.last_chain().filter(|_| self.store.is_large()) {
             keep_tail(&mut members, last);
         }
+        let followers = members[1..].iter().rev().map(|member| member.node);
+        let tail = self.health.best_linked(followers, now);
+        members[1..].sort_by_key(|member| Some(member.node) == tail);
         let series = self.store.history().series();
         let by_voters =
             !proposal.forks && has_voters_of(series, &proposal.reports, &self.processes);
