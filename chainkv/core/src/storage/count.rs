@@ -7,7 +7,6 @@
 
 use super::Store;
 use super::changes::Changes;
-use super::key::Key;
 use crate::engine::{RESERVED_KEYS, StorageError, View};
 use crate::job::{self, JobOutput};
 use alloc::collections::BTreeMap;
@@ -145,13 +144,12 @@ impl<F: FnOnce(&dyn View) -> Result<i64, StorageError> + Send + 'static> FindPar
 /// Finds how many clients' keys `changes` have added since a mark. They lie over `frozen`, and that
 /// over the view.
 fn growth(changes: &Changes, since: Mark, frozen: Option<Arc<Changes>>) -> impl FindPart + use<> {
-    let (keys, gained) = (changes.keys().clone(), changes.existing() - since.existing);
+    let (keys, gained) = (changes.keys_after(since.changed), changes.existing() - since.existing);
     move |view: &dyn View| {
-        let keys = keys.iter().skip(since.changed).map(|key| &**key);
-        let mut keys: Vec<_> = keys.filter(|key| !RESERVED_KEYS.contains(key)).collect();
+        let mut keys: Vec<_> = keys.iter().filter(|key| !RESERVED_KEYS.contains(key)).collect();
         keys.sort_unstable();
         keys.into_iter().try_fold(gained, |gained, key| {
-            let existed = match frozen.as_ref().and_then(|frozen| frozen.get(&Key::new(key))) {
+            let existed = match frozen.as_ref().and_then(|frozen| frozen.get(key)) {
                 Some(value) => value.is_some(),
                 None => view.get(key)?.is_some(),
             };

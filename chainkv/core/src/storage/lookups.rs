@@ -164,9 +164,12 @@ impl Store {
             return;
         };
         let mut overflows = |key: &[u8], _| {
-            let key = Key::new(key);
-            if let Some(value) = saved.get(&key) {
-                since.values.insert(key.into_owned(), value.map(Bytes::copy_from_slice), WHOLE);
+            if let Some(value) = saved.get(key) {
+                since.values.insert(
+                    Key::new(key).into_owned(),
+                    value.map(Bytes::copy_from_slice),
+                    WHOLE,
+                );
             }
             since.values.weight > 2 * VALUES_BYTES_MAX
         };

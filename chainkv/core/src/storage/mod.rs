@@ -27,6 +27,7 @@ mod outgoing;
 mod overwrite;
 mod probe;
 mod read_once;
+mod records;
 mod replies;
 mod saving;
 mod scan;

@@ -61,37 +61,35 @@ impl Table {
 
     /// Whether a key can be read without the engine, for as long as the view stays.
     pub(super) fn has_changed(&self, key: &[u8]) -> bool {
-        self.changed(&Key::new(key)).is_some()
+        self.changed(key).is_some()
     }
 
     #[inline]
-    fn changed(&self, key: &Key<&[u8]>) -> Option<Option<&[u8]>> {
+    fn changed(&self, key: &[u8]) -> Option<Option<&[u8]>> {
         self.recent.get(key).or_else(|| self.frozen.as_ref()?.get(key))
     }
 
     /// Whether a key has changed since the latest checkpoint began.
     pub(super) fn has_changed_lately(&self, key: &[u8]) -> bool {
-        self.recent.get(&Key::new(key)).is_some()
+        self.recent.get(key).is_some()
     }
 
     /// A key's value, if it is among any of the changes that memory holds.
     pub(super) fn remembered(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let key = &Key::new(key);
         self.changed(key).or_else(|| self.saved.as_ref()?.get(key))
     }
 
     /// Makes the first `bytes` bytes of a key readable if they are among the saved changes, or else if
     /// its value from before all the changes in memory is `carried`.
     pub(super) fn give(&mut self, key: &[u8], bytes: usize, carried: Option<Option<&[u8]>>) {
-        let key = Key::new(key);
-        if self.changed(&key).is_some() || self.given.get(&key, bytes).is_some() {
+        if self.has_changed(key) || self.is_given(key, bytes) {
             return;
         }
-        let saved = self.saved.as_ref().and_then(|saved| saved.get(&key));
+        let saved = self.saved.as_ref().and_then(|saved| saved.get(key));
         let Some(value) = saved.or(carried) else { return };
         let front = value.map(|value| &value[..value.len().min(bytes.saturating_add(1))]);
         if front.is_none_or(|front| front.len() <= SHORT_BYTES) {
-            self.given.insert(key.into_owned(), front.map(Bytes::copy_from_slice), bytes);
+            self.given.insert(Key::new(key).into_owned(), front.map(Bytes::copy_from_slice), bytes);
         }
     }
 
@@ -109,9 +107,10 @@ impl Table {
 
     /// A key's value, if its first `bytes` bytes can be read without the engine now.
     pub(super) fn in_memory(&self, key: &[u8], bytes: usize) -> Option<Option<&[u8]>> {
-        let key = &Key::new(key);
-        let found = || self.found.get(key, bytes).or_else(|| self.held.get(key, bytes));
-        self.changed(key).or_else(|| self.given.get(key, bytes)).or_else(found)
+        self.changed(key).or_else(|| {
+            let key = Key::new(key);
+            [&self.given, &self.found, &self.held].iter().find_map(|values| values.get(&key, bytes))
+        })
     }
 
     pub(super) fn no_values(&self) -> Values {
@@ -161,7 +160,7 @@ impl Table {
 
     /// The changes since the last checkpoint, when none is under way.
     pub(super) fn changes(&self) -> Vec<Change> {
-        sorted(&self.recent)
+        self.recent.sorted()
     }
 
     /// Freezes the recent changes, for a job to write.
@@ -169,7 +168,7 @@ impl Table {
         let next = Changes::new(self.recent.len(), self.recent.hasher());
         let frozen = Arc::new(core::mem::replace(&mut self.recent, next));
         (self.frozen, self.recent_bytes) = (Some(frozen.clone()), 0);
-        self.checkpoints.begin(host, Arc::new(move || sorted(&frozen)), summary);
+        self.checkpoints.begin(host, Arc::new(move || frozen.sorted()), summary);
     }
 
     /// The view must be replaced next.
@@ -182,14 +181,6 @@ impl Table {
     pub(super) fn replace_view(&mut self, view: Arc<dyn View>) -> Arc<dyn View> {
         core::mem::replace(&mut self.view, view)
     }
-}
-
-fn sorted(changes: &Changes) -> Vec<Change> {
-    let shared = Bytes::copy_from_slice;
-    let mut sorted: Vec<Change> =
-        changes.iter().map(|(key, value)| (shared(key), value.map(shared))).collect();
-    sorted.sort_unstable_by(|a, b| a.0.cmp(&b.0));
-    sorted
 }
 
 impl Keyspace for Table {
