@@ -70,7 +70,7 @@ pub(super) struct Source {
     pub(super) writes: u32,
 }
 
-/// Consecutive commands of one connection, all on one path. Reads that follow a write take the
+/// Consecutive commands of one connection, all on one path. Reads beside a write take the
 /// write's path through the log, which keeps their order without a round trip for each.
 pub(super) struct Batch {
     pub(super) source: Source,

@@ -285,11 +285,14 @@ impl Connection {
                 Ok(Request::Data(command)) => {
                     let path = self.path_for(&command, batch.as_ref());
                     let keys = command.key_count();
-                    if let Some(batch) = &batch {
-                        let fits = batch.path == path && batch.load.has_room(keys, size, settings);
+                    if let Some(batch) = &mut batch {
+                        let shares_path = batch.path == path
+                            || (path == Path::Write && self.may_log_reads(batch.load.keys));
+                        let fits = shares_path && batch.load.has_room(keys, size, settings);
                         if !fits || buggify!(io.host, "client.short_run") {
                             break;
                         }
+                        batch.path = path;
                     }
                     let batch = batch.get_or_insert_with(|| self.begin_batch(io, settings, path));
                     batch.load.commands.reserve(size);
@@ -349,13 +352,15 @@ impl Connection {
         batch
     }
 
-    /// A read joins the writes before it in the log. It waits for them instead if it asked for the
-    /// lease alone, or if its answer may be long, since every replica keeps logged replies.
+    /// Reads join the writes beside them in the log, which spares a round trip. They do not if they asked
+    /// for the lease alone, or if their answer may be long, since every replica keeps logged replies.
+    fn may_log_reads(&self, keys: usize) -> bool {
+        self.read_mode != ReadMode::Lease && !self.heard_long_answer && keys <= LOGGED_READ_KEYS_MAX
+    }
+
     fn path_for(&self, command: &Command<'_>, batch: Option<&Batch>) -> Path {
         let follows_write = batch.is_some_and(|batch| batch.path == Path::Write);
-        let is_short = !self.heard_long_answer && command.key_count() <= LOGGED_READ_KEYS_MAX;
-        let may_be_logged = self.read_mode != ReadMode::Lease && is_short;
-        if command.is_read() && !(follows_write && may_be_logged) {
+        if command.is_read() && !(follows_write && self.may_log_reads(command.key_count())) {
             Path::Read(self.read_mode)
         } else {
             Path::Write
