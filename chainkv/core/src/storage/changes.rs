@@ -17,10 +17,10 @@ const BLOCK_KEYS: usize = 1_024;
 #[derive(Default)]
 pub(super) struct Changes {
     records: Records,
-    /// Each key's place in `places`. Never iterated, so its order cannot leak into a run.
-    numbers: HashTable<u32>,
+    /// Each key's latest record, and its number in `places`. Never iterated, so its order cannot leak into a run.
+    numbers: HashTable<(Place, u32)>,
     hasher: FixedState,
-    /// Each key's latest record, in the order in which the keys first changed.
+    /// The same records, in the order in which the keys first changed.
     places: Vec<Place>,
     /// For each full block of those, their numbers in key order.
     orders: Vec<Vec<u32>>,
@@ -75,8 +75,9 @@ impl Changes {
     /// The key's new value, if it has changed.
     #[inline]
     pub(super) fn get(&self, key: &[u8]) -> Option<Option<&[u8]>> {
-        let is_it = |&number: &u32| self.record(number).0 == key;
-        self.numbers.find(hash(&self.hasher, key), is_it).map(|&number| self.record(number).1)
+        let is_it = |&(place, _): &(Place, u32)| self.records.key(place) == key;
+        let &(place, _) = self.numbers.find(hash(&self.hasher, key), is_it)?;
+        Some(self.records.get(place).1)
     }
 
     /// In no order.
@@ -88,23 +89,26 @@ impl Changes {
     #[inline]
     pub(super) fn put(&mut self, key: &[u8], value: Option<&[u8]>) -> usize {
         let Changes { records, numbers, hasher, places, .. } = self;
-        let key_of = |&number: &u32| records.key(places[number as usize]);
-        let rehash = |number: &u32| hash(hasher, key_of(number));
-        let entry = numbers.entry(hash(hasher, key), |number| key_of(number) == key, rehash);
+        let key_of = |&(place, _): &(Place, u32)| records.key(place);
+        let rehash = |known: &(Place, u32)| hash(hasher, key_of(known));
+        let entry = numbers.entry(hash(hasher, key), |known| key_of(known) == key, rehash);
         let (mut existed, mut added) = (false, value.map_or(0, <[u8]>::len));
         match entry {
-            Entry::Occupied(number) => {
-                let place = &mut places[*number.get() as usize];
+            Entry::Occupied(known) => {
+                let (place, number) = known.into_mut();
                 existed = records.get(*place).1.is_some();
                 // A hot key's room is used again.
-                match records.replace(*place, value) {
-                    true => added = 0,
-                    false => *place = records.add(key, value),
+                if records.replace(*place, value) {
+                    added = 0;
+                } else {
+                    *place = records.add(key, value);
+                    places[*number as usize] = *place;
                 }
             }
             Entry::Vacant(entry) => {
-                entry.insert(places.len() as u32);
-                places.push(records.add(key, value));
+                let place = records.add(key, value);
+                entry.insert((place, places.len() as u32));
+                places.push(place);
                 if places.len().is_multiple_of(BLOCK_KEYS) {
                     self.orders.push(self.order_of_the_rest());
                 }
