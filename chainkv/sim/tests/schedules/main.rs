@@ -24,6 +24,7 @@ mod network;
 mod overtaken_recoveries;
 mod overwrites;
 mod random;
+mod read_once;
 mod replacements;
 mod returning_originals;
 mod scans;
