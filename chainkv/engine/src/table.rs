@@ -12,6 +12,7 @@ use crate::block::Block;
 use crate::cache::Priority;
 use crate::files::{Pin, Pointer, Reach};
 use crate::filter::{self, Fingerprint};
+use crate::stack::Stack;
 use bytes::Bytes;
 use chainkv_core::codec::layout;
 use chainkv_core::engine::FileInfo;
@@ -74,6 +75,8 @@ impl Table {
     ///
     /// The oldest run has most of the keys, so its filters would take most of the cache, only to
     /// spare missing keys their one read. They are used only if that read would be a long one.
+    /// An ID is nearly always missing, so its filter is read in place of an index and a block, and
+    /// is kept no longer than that block would be.
     pub fn get<R: Reach>(
         &self,
         key: &[u8],
@@ -83,11 +86,13 @@ impl Table {
         let block = |at, priority| R::read(&self.file, at, priority).map(Block::new);
         let top = block(self.info.top, Priority::Index)?;
         let partition: Partition = top.child(top.floor(key));
+        let is_id = Stack::of(key) == Stack::Ids;
         let is_ruled_out = || {
-            let filter = R::read(&self.file, partition.filter, Priority::Index);
+            let priority = if is_oldest && is_id { Priority::Data } else { Priority::Index };
+            let filter = R::read(&self.file, partition.filter, priority);
             filter.map(|filter| !filter::may_hold(&filter, fingerprint))
         };
-        if !is_oldest && is_ruled_out()? {
+        if (!is_oldest || is_id) && is_ruled_out()? {
             return Ok(None);
         }
         let index = block(partition.index, Priority::Index)?;

@@ -1,6 +1,8 @@
 //! Reading the engine without waiting for the disk. Before commands are carried out, an IO task
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
+//! Most entries need none, since they carry their values; see `read_once.rs`.
+//!
 //! A lookup keeps only as much of each value as its command needs, and stops keeping long ones once
 //! it has a few megabytes, or stops altogether after a given number of pages. A read is then answered in part. An entry is applied as a whole, so it
 //! gets further rounds, until a trial run finds all that it needs in memory.
@@ -18,7 +20,7 @@ use bytes::Bytes;
 use reprise_host::{Host, buggify, sometimes};
 
 /// A lookup keeps this much of any value, in case another command wants it.
-pub(super) const SHORT_BYTES: usize = 256;
+const SHORT_BYTES: usize = 256;
 /// It passes over keys of which more is needed, once it holds this much of such values.
 const LONG_BYTES_MAX: usize = 2 << 20;
 /// A value takes one more read of the disk for each this many bytes.

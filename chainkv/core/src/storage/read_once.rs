@@ -10,7 +10,6 @@
 //! Whatever it cannot use, it looks up itself.
 
 use super::Store;
-use super::lookups::SHORT_BYTES;
 use crate::codec::{self, layout};
 use crate::command::expiring_ids;
 use crate::engine::{StorageError, View};
@@ -20,6 +19,9 @@ use alloc::vec::Vec;
 use bytes::Bytes;
 use reprise_host::{Host, sometimes};
 
+/// The most that is passed on of one value, and of all of a request's. Each byte then goes through five logs.
+pub(super) const VALUE_BYTES_MAX: usize = 1 << 10;
+const REQUEST_BYTES_MAX: usize = 128 << 10;
 /// A request's cold keys are shared among up to this many IO tasks.
 const TASKS_MAX: usize = 16;
 /// Each IO task is a thread, so their number must be bounded even if the disk hangs.
@@ -53,7 +55,7 @@ impl Value {
     fn of(value: Option<&[u8]>, bytes: usize) -> Value {
         match value.map(|value| &value[..value.len().min(bytes.saturating_add(1))]) {
             None => Value::Missing,
-            Some(front) if front.len() > SHORT_BYTES => Value::Withheld,
+            Some(front) if front.len() > VALUE_BYTES_MAX => Value::Withheld,
             Some(front) => Value::Present(Bytes::copy_from_slice(front)),
         }
     }
@@ -95,7 +97,13 @@ impl Reading {
         if self.values.iter().any(|value| !matches!(value, Value::Withheld)) {
             let mut found = Vec::with_capacity(32 + 16 * self.values.len());
             codec::encode(&self.source, &mut found);
-            self.values.iter().for_each(|value| codec::encode(value, &mut found));
+            for value in &self.values {
+                // The rest count as withheld.
+                if found.len() >= REQUEST_BYTES_MAX {
+                    break;
+                }
+                codec::encode(value, &mut found);
+            }
             codec::encode(&Command::LookedUp(&found), commands);
         }
     }

@@ -3,7 +3,7 @@
 use super::changes::Changes;
 use super::checkpoints::Checkpoints;
 use super::key::Key;
-use super::lookups::SHORT_BYTES;
+use super::read_once::VALUE_BYTES_MAX;
 use super::values::Values;
 use crate::command::Keyspace;
 use crate::engine::{Change, Engine, StorageError, View};
@@ -88,7 +88,7 @@ impl Table {
         let saved = self.saved.as_ref().and_then(|saved| saved.get(key));
         let Some(value) = saved.or(carried) else { return };
         let front = value.map(|value| &value[..value.len().min(bytes.saturating_add(1))]);
-        if front.is_none_or(|front| front.len() <= SHORT_BYTES) {
+        if front.is_none_or(|front| front.len() <= VALUE_BYTES_MAX) {
             self.given.insert(Key::new(key).into_owned(), front.map(Bytes::copy_from_slice), bytes);
         }
     }

@@ -37,6 +37,27 @@ fn transact(rig: &mut Rig, conn: ConnId, commands: impl Iterator<Item = String>)
     replies.rsplit_once("+QUEUED\r\n").unwrap().1.split_once("\r\n").unwrap().1.into()
 }
 
+/// As many keys as a request may read, each with the longest value that an entry carries.
+#[test]
+fn the_values_that_an_entry_carries_are_bounded() {
+    let mut rig = Rig::serving(Settings { checkpoint_keys: 512, ..Settings::default() });
+    let (client, value) = (rig.log_in(), "v".repeat(1 << 10));
+    for key in 0..512 {
+        assert_eq!(rig.ask(client, &format!("SET {key} {value}\n")), "+OK\r\n");
+    }
+    let keys = String::from_iter((0..512).map(|key| format!(" {key}")));
+    let before = logged_bytes(&rig);
+    let replies = rig.ask(client, &format!("MULTI\nMGET{keys}\nEXEC\n"));
+    assert_eq!(replies.matches(&value).count(), 512);
+    let logged = logged_bytes(&rig) - before;
+    assert!((128 << 10..136 << 10).contains(&logged), "{logged} bytes");
+}
+
+fn logged_bytes(rig: &Rig) -> usize {
+    let files = rig.disks()[0].files().into_iter();
+    files.filter(|(name, _)| name.starts_with("log.")).map(|(_, bytes)| bytes.len()).sum()
+}
+
 #[test]
 fn no_request_makes_a_handler_read_the_disk() {
     const KEYS: usize = 900;

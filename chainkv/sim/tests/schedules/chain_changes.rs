@@ -145,7 +145,7 @@ fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
     lab.start(&ALL);
     lab.recover(&ALL);
     let [head, damaged, rest @ ..] = lab.order_of_chain();
-    let long = "v".repeat(300);
+    let long = "v".repeat(1_100);
     (0..40).for_each(|key| lab.set(head, &format!("key{key}"), &long));
     let disk = lab.disk(damaged);
     let (name, mut bytes) =
@@ -163,7 +163,7 @@ fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
     assert_eq!(lab.force(&[damaged, head, rest[0]]), "+OK");
     lab.wait(Span::secs(15));
     lab.set(head, "key", "new");
-    let value = format!("{long} IFEQ {long}");
+    let value = format!("other IFEQ {}", "w".repeat(1_100));
     (0..updates).for_each(|nth| lab.set(head, &format!("key{}", nth % 40), &value));
 
     // Its turn to be mended comes before it has caught up.

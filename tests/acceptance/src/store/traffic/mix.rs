@@ -25,9 +25,9 @@ pub struct Mix {
     /// The percentage of reads that pick any key with equal chance
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub cold_reads: u32,
-    /// Send each pipeline's reads before its writes, so that only the tail looks them up
-    // Spares the other four nodes their cold reads. Off because real clients mix the two. Turn it on
-    // when all five nodes share a disk. See journal/twenty-times-memory.md.
+    /// Send each pipeline's reads before its writes, so that the tail looks them up
+    // Spared four nodes their cold reads before chainkv read each key once. Off because real clients mix
+    // the two. Turn it on to time such a version on one disk. See journal/twenty-times-memory.md.
     #[arg(long)]
     pub reads_first: bool,
 }
