@@ -28,6 +28,8 @@ macro_rules! bug {
 
 pub fn all() -> Vec<DeclaredBug> {
     vec![
+        bug!("narrow-node-stays", "availability",
+            "a narrow link": [SLOW, STOPS, LATE]; "health.keeps_a_full_link"),
         bug!("failure-on-a-thin-network", "availability",
             "a failure, with throttle everywhere": [STOPS, SLOW, LATE]; "health.blames_a_thin_network"),
         bug!("throttled-disk-sets-the-pace", "availability",

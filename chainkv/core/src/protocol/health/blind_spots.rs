@@ -15,6 +15,7 @@ const BREAK_MAX: Span = Span::millis(1_500);
 #[derive(Default)]
 pub(super) struct BlindSpots {
     queueing: Streak,
+    full_link: Streak,
     own_syncs: Streak,
 }
 
@@ -49,6 +50,9 @@ impl Health {
         let is_far = excused().any(|peer| peers.queueing(now, |node| node == peer) >= QUEUEING);
         let stays_far = self.blind_spots.queueing.has_lasted(is_far, now);
         sometimes!(host, is_silent || stays_far, "health.blames_a_thin_network");
+        let is_full = self.capacity.rates().limit > 0 && self.is_network_thin(now);
+        let stays_full = self.blind_spots.full_link.has_lasted(is_full, now);
+        sometimes!(host, stays_full, "health.keeps_a_full_link");
 
         let own = self.syncs.latency(now);
         let is_slower =

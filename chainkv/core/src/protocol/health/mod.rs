@@ -157,6 +157,8 @@ struct Watched {
     unrenewed_for: Span,
     /// For how long none of its entries has committed, though all members had room for them.
     uncommitted_for: Span,
+    /// Rises for a member while it has the most bad links.
+    scores: [Span; NODES],
 }
 
 impl Health {
@@ -224,6 +226,7 @@ impl Health {
             holders: 0,
             unrenewed_for: Span::ZERO,
             uncommitted_for: Span::ZERO,
+            scores: [Span::ZERO; NODES],
         });
     }
 
@@ -245,8 +248,8 @@ impl Health {
     }
 
     pub(super) fn tick(&mut self, now: Instant, sample: Sample) {
-        // A long pause says nothing about this node's disk or its links.
-        let elapsed = now.since(self.ticked_at).min(TICK * 2);
+        // One long pause says nothing about this node, but ticks that are all late must count in full.
+        let elapsed = now.since(self.ticked_at).min(TICK * 2 + self.lateness[0]);
         self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
         let allowance = self.capacity.allowance(self.me, &self.peers, now);
         let slack = self.race(now).queueing();
@@ -260,6 +263,7 @@ impl Health {
         self.watch_lateness(&before, elapsed, now);
         self.events.tick(self.is_racing);
         self.assess_self(now, elapsed);
+        self.assess_members(now, elapsed);
         self.plan_probes(now);
         let verdict = self.verdict(now);
         self.has_stopped = verdict == Some(Verdict::Stalled)
@@ -360,8 +364,17 @@ impl Health {
         watched.serves_since = watched.serves_since.or(sample.is_serving.then_some(now));
     }
 
-    /// Whether data is on its way over this link of a thin network.
-    pub(super) fn is_crossing(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
+    /// Whether data is on its way over this link, and no other link is known to be much quicker.
+    pub(super) fn is_held_up_by_load(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
+        self.is_crossing(from, to, now) && self.is_network_thin(now)
+    }
+
+    fn is_network_thin(&self, now: Instant) -> bool {
+        self.capacity.allowance(self.me, &self.peers, now) > Span::ZERO
+    }
+
+    /// Whether data is on its way over this link, at so low a rate that it can take seconds.
+    fn is_crossing(&self, from: NodeId, to: NodeId, now: Instant) -> bool {
         let mut crawling = self.capacity.crawling_links(self.me, &self.peers, now);
         crawling.any(|(sender, receiver, rate)| (sender, receiver) == (from, to) && rate >= MOVING)
     }
@@ -425,8 +438,16 @@ impl Health {
 
     /// `None` if this node is in no chain.
     pub(super) fn verdict(&self, now: Instant) -> Option<Verdict> {
-        let Watched { chain, since, progress_at, answer_time, serves_since, unrenewed_for, .. } =
-            self.watched.as_ref()?;
+        let Watched {
+            chain,
+            since,
+            progress_at,
+            answer_time,
+            serves_since,
+            unrenewed_for,
+            scores,
+            ..
+        } = self.watched.as_ref()?;
         let silence = self.peers.silence;
         let mut slow = self.slow.map(|cause| (self.me, cause));
         for other in chain.members.iter().filter(|other| other.node != self.me) {
@@ -446,7 +467,9 @@ impl Health {
             if !status.hears.contains(self.me) && heard_at.since(*since) >= silence {
                 return evict(EvictionReason::OneWayLink);
             }
-            slow = slow.or(status.slow.map(|cause| (other.node, cause)));
+            let has_lost = scores[other.node.index()] >= self.slow_for() + TICK * 2;
+            let cause = status.slow.or(has_lost.then_some(Slowness::Link));
+            slow = slow.or(cause.map(|cause| (other.node, cause)));
         }
         let (waited, stall) = (now.since(*progress_at), Span::millis(self.settings.stall_ms));
         let stall = if serves_since.is_some() { stall } else { stall.max(START_STALL_MIN) };

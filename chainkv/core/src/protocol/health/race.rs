@@ -213,11 +213,11 @@ impl Race {
         links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
     }
 
-    /// Whether this node has two or more, and three other nodes have fewer. Each end of one bad link would
+    /// Whether it has two or more, and three other nodes have fewer. Each end of one bad link would
     /// blame the other.
-    pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
-        let own = self.bad_links(self.me, up);
-        own >= 2 && up.iter().filter(|&node| self.bad_links(node, up) < own).count() >= MAJORITY
+    pub(super) fn has_most_bad_links(&self, node: NodeId, up: NodeSet) -> bool {
+        let own = self.bad_links(node, up);
+        own >= 2 && up.iter().filter(|&other| self.bad_links(other, up) < own).count() >= MAJORITY
     }
 }
 

@@ -12,7 +12,6 @@ impl Health {
         if self.slow == Some(Slowness::Stopping) {
             return;
         }
-        let stall = Span::millis(self.settings.stall_ms);
         let cause = self.slowness_now(now);
         let score = match cause {
             None => self.score.saturating_sub(elapsed),
@@ -26,7 +25,7 @@ impl Health {
         let is_unsure = cause == Some(Slowness::Disk)
             && self.syncs.may_be_unlucky(now)
             && self.reads.latency(now) < Span::millis(self.settings.slow_ms);
-        let slow_for = stall.max(if is_unsure { SLOW_FOR_MIN * 2 } else { SLOW_FOR_MIN });
+        let slow_for = self.slow_for().max(SLOW_FOR_MIN * 2 * u64::from(is_unsure));
         if self.slow.is_some() {
             self.score = score.min(self.probation);
             self.slow = cause.or(self.slow).filter(|_| score > Span::ZERO);
@@ -36,11 +35,29 @@ impl Health {
         }
     }
 
+    /// A member's word that its links are slow must come over those links, and may be seconds late. So its
+    /// peers keep score too, and act a little after it should have.
+    pub(super) fn assess_members(&mut self, now: Instant, elapsed: Span) {
+        let race = self.is_racing.then(|| (self.race(now), self.peers.seem_up(now)));
+        let Some(watched) = &mut self.watched else { return };
+        for node in watched.chain.nodes().filter(|&node| node != self.me) {
+            let score = &mut watched.scores[node.index()];
+            let is_losing =
+                race.as_ref().is_some_and(|(race, up)| race.has_most_bad_links(node, *up));
+            *score = if is_losing { *score + elapsed } else { score.saturating_sub(elapsed) };
+        }
+    }
+
+    /// How long a node must lose the race to be called slow.
+    pub(super) fn slow_for(&self) -> Span {
+        Span::millis(self.settings.stall_ms).max(SLOW_FOR_MIN)
+    }
+
     fn become_slow(&mut self, now: Instant, cause: Option<Slowness>) {
         if self.slow.is_none() {
             // Losses are remembered for a while anyway, and show whether the node is in a chain or not.
             let is_relapse = self.recovered_at.is_some_and(|at| now.since(at) < RELAPSE)
-                && !self.race(now).has_most_bad_links(self.peers.seem_up(now));
+                && !self.race(now).has_most_bad_links(self.me, self.peers.seem_up(now));
             self.probation = match (is_relapse, &self.watched) {
                 (false, _) => PROBATION,
                 (true, Some(_)) => (self.probation * 2).min(PROBATION_MAX),
@@ -78,7 +95,8 @@ impl Health {
     /// Whether this node's links are the ones that lose messages. What it holds against its peers is
     /// then its own fault.
     pub(in crate::protocol) fn should_step_aside(&self, now: Instant) -> bool {
-        self.race(now).has_most_bad_links(self.peers.seem_up(now)) && self.others_may_do_better(now)
+        self.race(now).has_most_bad_links(self.me, self.peers.seem_up(now))
+            && self.others_may_do_better(now)
     }
 
     /// The first of these nodes that has fewest bad links. Every node's clients need the head and the tail,

@@ -34,7 +34,8 @@ impl Protocol {
             let (late, prompt): (Vec<Report>, Vec<Report>) =
                 proposal.reports.iter().partition(|&&(node, _)| waiting_for.contains(node));
             let Some(&(first, _)) = late.first() else { return };
-            if late.iter().any(|&(node, _)| self.health.is_crossing(self.me.node, node, now)) {
+            if late.iter().any(|&(node, _)| self.health.is_held_up_by_load(self.me.node, node, now))
+            {
                 return;
             }
             if waited >= allowed
@@ -48,6 +49,10 @@ impl Protocol {
             }
             // Nodes that are copying this one's log would have to copy it for any other head too.
             waited = now.since(proposal.progress_at);
+        }
+        let source = proposal.source();
+        if source.is_some_and(|node| self.health.is_held_up_by_load(node, self.me.node, now)) {
+            return;
         }
         if waited >= allowed + GRACE && self.health.others_may_do_better(now) {
             sometimes!(io.host, "proposal.left_to_others");
@@ -128,9 +133,12 @@ impl Protocol {
         }
     }
 
-    /// A member that is dropped for lost messages may well answer the seal. It stays out even so.
+    /// A member that is dropped without finding itself slow may well answer the seal. It stays out even so.
     pub(super) fn distrust_accused(&mut self, io: &mut Io<'_>, reason: Reason) {
-        if let Reason::Evict(node, EvictionReason::Silent | EvictionReason::OneWayLink) = reason
+        if let Reason::Evict(node, why) = reason
+            && !self.health.peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
+            && why != EvictionReason::Left
+            && node != self.me.node
             && let Some(own) = &self.membership
             && let Some(&accused) = own.chain.members.iter().find(|it| it.node == node)
         {
