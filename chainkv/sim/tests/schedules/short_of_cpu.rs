@@ -56,9 +56,7 @@ fn the_chain_stays_while_all_nodes_are_short_of_cpu() {
     (0..5).for_each(starve_all);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the chain changed")]
-fn the_chain_stays_while_all_nodes_pause_for_400_ms_at_a_time() {
-    (5..10).for_each(starve_all);
+fn the_chain_stays_while_all_nodes_pause_for_400_to_700_ms_at_a_time() {
+    (5..20).for_each(starve_all);
 }

@@ -34,6 +34,7 @@ use distrust::Distrust;
 use lookout::Lookout;
 use losses::Losses;
 use meters::{EventMeter, Stopwatch, SyncMeter};
+use race::TIMES_LATENESS;
 use reprise_host::{Instant, NodeId, Span};
 
 /// A link that carries fewer bytes a second than this is slow for some other reason than its load.
@@ -252,8 +253,10 @@ impl Health {
         let elapsed = now.since(self.ticked_at).min(TICK * 2 + self.lateness[0]);
         self.lateness = [now.since(self.ticked_at).saturating_sub(TICK), self.lateness[0]];
         let allowance = self.capacity.allowance(self.me, &self.peers, now);
-        let slack = self.race(now).queueing();
-        self.peers.silence = Span::millis(self.settings.silence_ms) + slack;
+        // If this node's tick is late, the others' may be too, before any heartbeat can say so.
+        let silence = Span::millis(self.settings.silence_ms);
+        let paused = (self.lateness[0] * TIMES_LATENESS).min(silence);
+        self.peers.silence = silence + self.race(now).queueing().max(paused);
         self.peers.tick(allowance, sample.draining_links, now);
         self.losses.tick(now);
         let before = core::mem::replace(&mut self.sample, sample);

@@ -20,6 +20,8 @@ const LOSSES_MAX: u64 = 2;
 pub(super) const SLOW_OVER_EVENT: u64 = 50;
 /// Where all processors are slow, any time may include a wait behind this many events.
 const EVENTS_QUEUED: u64 = 128;
+/// Where all nodes pause, an answer may take two pauses, of which a tick's lateness shows only a part.
+pub(super) const TIMES_LATENESS: u64 = 8;
 
 /// What one node knows of everybody's times.
 pub(super) struct Race {
@@ -91,6 +93,7 @@ impl Race {
     /// How long anything may wait for a processor, with none slower than the rest.
     pub(super) fn queueing(&self) -> Span {
         micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED
+            + millis(self.usual(|delays| delays.tick_ms)) * TIMES_LATENESS
     }
 
     pub(super) fn sync_max(&self) -> Span {
