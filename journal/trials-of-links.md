@@ -12,7 +12,18 @@ Three core-hours of hunting the clean store left eleven plans that nobody had tr
 | Nobody probed a narrow link unless its backlog lasted. | `narrow-node-has-a-backlog-now-and-then`, `narrow-link-has-no-backlog`, `narrow-node-stays`, `narrow-outsider-sets-the-pace` | 4, 24, 3, 13 | Any backlog or queueing starts the probes while work is late, and a command's wait for a lane counts as lateness. |
 | A chain change waited for the node that it was to leave out. | `slow-node-has-the-longest-log`, `wrong-end-of-a-narrow-link-leaves` | 3, 7 | A slow node's log and report are not waited for. |
 
-Each is now in `chainkv/sim/regressions`, and passed under all 24 lucks. `narrow-node-stays` is no longer declared, which leaves four.
+Each is now in `chainkv/sim/regressions`, and passed under all 24 lucks. The plan of `narrow-node-stays` is now `narrow-node-is-dropped-late`.
+That bug remains where the whole network is thin, since a link there counts as carrying at least 187 KB/s. Its declaration now excuses only that case.
+
+Hunts that made only such plans, for about 0.7 core-hours, then found these:
+
+| Plan | Failed before | Cause and fix |
+|---|---|---|
+| `outsider-is-far-from-the-tail` | 14 of 24 | One end of a slow link left, and the other stayed the tail. The head and the tail are now nodes with the fewest bad links. |
+| `slow-processor-counts-time-slowly` | 1 of 16 | A tick counted for at most half a second, though each took longer. Ticks that are all late now count in full. |
+| `slow-word-of-a-narrow-node` | 1 of 16 | A node found itself slow, and its heartbeat took 1.75 s to say so. Its peers now keep score too. |
+
+Five nodes that all paused for 400 ms at a time changed the chain. The usual lateness of ticks now adds to every limit, as the usual cost of an event did, and pauses of up to 680 ms pass.
 
 ## The design
 During a race each node pings the others eight times a second. A link's time is the mean over the last 1.25 s, in which a ping with no answer counts with its age.
@@ -37,3 +48,9 @@ The pings are those that already look for a stopped member, so there is no new m
 - **A false alarm.** A load that keeps to one node died with that node in the twin, so a harmless fault was blamed for an overload (`load-dies-with-its-node`, 24 of 24 lucks). The twin now sends that load to a sound node.
 - **A cluster that proposed for ever.** After more recoveries than a lineage has room for ancestors, nodes name different ones. The quorum rule asked whichever node came first: a peer when it judged by heartbeats, and the proposer when it judged by seals. It now asks all five.
 - **A copy's first rate was too high,** by a half with chunks of 1 MB, since the chunk that began the period was counted in it.
+
+## What is missed
+- `protocol/health` has grown by about 200 lines, and the goal was 800. Each remaining special case has a test or a real bug that needs it.
+- One cut link still stops service for 1.3 s. A link that is cut for half a second must change nothing, so pings could save 0.4 s at best, for one more rule.
+- A failed `never_frozen` tail still costs 1.6 s. That is its lease, and the margin for a clock that freezes briefly.
+- `lost-entries-on-slow-disks` stops writes for 4.5 s, against a limit of 4. Finding the link takes 1.2 s, and the rest is 17 syncs of 179 ms, since each entry begins a log file of its own.
