@@ -256,6 +256,9 @@ pub trait View: Keys + Send + Sync {
     /// Roughly the size of its files.
     fn file_bytes(&self) -> u64;
 
+    /// How many bytes its engine has written to tables by now, which goes on rising after the view is made.
+    fn written_bytes(&self) -> u64;
+
     /// The number of keys, less those in [`RESERVED_KEYS`]. Its first call may read most of the data.
     fn count(&self) -> Result<u64, StorageError>;
 
@@ -265,6 +268,9 @@ pub trait View: Keys + Send + Sync {
 
     /// A key's value.
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, StorageError>;
+
+    /// The same, if that takes no disk call.
+    fn get_cached(&self, key: &[u8]) -> Option<Option<Bytes>>;
 
     /// Drops it, and removes the files that nothing needs any more. That may take long.
     fn release(self: Arc<Self>) -> Result<(), DiskError>;

@@ -9,8 +9,8 @@
 //! sooner if a lease has ended, a seed has failed or a core is about to be idle.
 
 use crate::api::{
-    Acknowledgement, Comparison, FailureName, FarmId, Key, LeaseId, LeaseTerms, Mark, Presence,
-    Version,
+    Acknowledgement, Comparison, Conclusion, CoverPart, FailureName, FarmId, GateStep, Key,
+    LeaseId, LeaseTerms, Lines, Mark, Presence, Version,
 };
 use reprise_campaign::guided::Entry;
 use reprise_campaign::recheck::RecordedFailures;
@@ -63,6 +63,9 @@ pub struct Exchange {
     pub marks: Vec<Mark>,
     /// The builds that it need not fetch, the latest used first, and at most 256.
     pub builds: Vec<BuildId>,
+    /// The campaigns whose searches it has kept since their last turns, and can go on with at once.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub searches: Vec<FarmId>,
     /// The corpora that it is using, and [until when](News::until) it has their additions.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub corpora: BTreeMap<String, i64>,
@@ -87,6 +90,7 @@ impl Exchange {
             failures,
             marks: Vec::new(),
             builds,
+            searches: Vec::new(),
             corpora,
             pieces,
         }
@@ -197,6 +201,10 @@ pub struct Search {
     /// other lease should be lined up behind it then.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub keeps_its_core: bool,
+    /// If the farm has more users than cores, the time after which the lease is to end. Its search is then
+    /// worth keeping until its next turn.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub turn: Option<Duration>,
     /// Failure types of which a standing hunt has enough short runs, by their digests. One in so many
     /// more is sent, and the rest are only counted.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -282,13 +290,24 @@ pub enum Task {
     },
     /// Judge whether another build has the bug of this build's finding. The answer is [`End::Judged`].
     Judge(Box<Comparison>),
+    /// Take a step of a gate.
+    Gate {
+        /// The step.
+        step: GateStep,
+        /// The goal's base.
+        base: Option<BuildId>,
+    },
+    /// Find the lines that some of the campaign's runs reach. The answer is [`End::Covered`].
+    Cover(Box<CoverPart>),
 }
 
 impl Task {
     /// The build that it needs besides its campaign's.
     pub fn other_build(&self) -> Option<&BuildId> {
         match self {
-            Task::Run { other_build, .. } => other_build.as_ref(),
+            Task::Run { other_build, .. } | Task::Gate { base: other_build, .. } => {
+                other_build.as_ref()
+            }
             Task::Judge(comparison) => Some(&comparison.other_build),
             _ => None,
         }
@@ -315,7 +334,7 @@ impl Task {
 
     /// Whether it has use for more cores than its own.
     pub fn borrows(&self) -> bool {
-        matches!(self, Task::Shrink(_) | Task::Judge(_))
+        matches!(self, Task::Shrink(_) | Task::Judge(_) | Task::Gate { .. })
     }
 }
 
@@ -429,6 +448,12 @@ pub enum End {
     Yielded,
     /// The answer to [`Task::Judge`].
     Judged(Presence),
+    /// The answer to [`GateStep::Prepare`].
+    Prepared(Box<Goal>),
+    /// The answer to [`GateStep::Compare`].
+    Concluded(Box<Conclusion>),
+    /// The answer to [`Task::Cover`].
+    Covered(Box<Lines>),
 }
 
 /// What a second machine saw.

@@ -28,6 +28,9 @@ impl Executor {
     pub fn start(program: &Path, spec: &ExecutorSpec) -> io::Result<(Executor, PieceStream)> {
         let mut command = Command::new(program);
         command.arg0("reprise").arg(ARGUMENT).env_clear().process_group(0);
+        // A borrower has a thread for each lent core, and glibc would reserve 64 MiB of the executor's
+        // address space for each.
+        command.env("MALLOC_ARENA_MAX", "4");
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
         let pieces = BufReader::new(child.stdout.take().expect("it is piped"));
         let executor = Executor { child, is_draining: false };
@@ -49,6 +52,11 @@ impl Executor {
     ) -> Option<(Plan, usize)> {
         self.tell(&Instruction::Expand(seed, profile.map(str::to_owned)));
         output.read()
+    }
+
+    /// The memory that it holds, with its builds' processes.
+    pub fn bytes(&self) -> u64 {
+        crate::worker::memory::held_by(self.child.id())
     }
 
     /// Has it start no further seed of its lease.

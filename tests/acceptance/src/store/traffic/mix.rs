@@ -25,9 +25,9 @@ pub struct Mix {
     /// The percentage of reads that pick any key with equal chance
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(0..=100))]
     pub cold_reads: u32,
-    /// Send each pipeline's reads before its writes, so that only the tail looks them up
-    // Spares the other four nodes their cold reads. Off because real clients mix the two. Turn it on
-    // when all five nodes share a disk. See journal/twenty-times-memory.md.
+    /// Send each pipeline's reads before its writes, so that the tail looks them up
+    // Spared four nodes their cold reads before chainkv read each key once. Off because real clients mix
+    // the two. Turn it on to time such a version on one disk. See journal/twenty-times-memory.md.
     #[arg(long)]
     pub reads_first: bool,
 }
@@ -60,8 +60,13 @@ impl Keys {
         if !is_write && self.rng.random_ratio(self.mix.cold_reads, 100) {
             return (self.rng.random_range(0..self.count), false);
         }
+        (self.by_rank(), is_write)
+    }
+
+    /// A key, which is likely to be a hot one.
+    pub fn by_rank(&mut self) -> u32 {
         let (rank, count) = (self.rng.sample(self.ranks) as u64 - 1, u64::from(self.count));
-        (((rank * (SCATTER % count) + self.hottest) % count) as u32, is_write)
+        ((rank * (SCATTER % count) + self.hottest) % count) as u32
     }
 }
 
