@@ -53,6 +53,8 @@ pub(super) struct Search<'a> {
     /// The events in a whole run of the original plan, which is the unit of work.
     whole_run: u64,
     work: u64,
+    /// The most work that the caller allows, whatever the plan's length.
+    pub work_max: u64,
     pub runs: usize,
     pub cpu: Duration,
     pub serial: (usize, Duration),
@@ -81,6 +83,7 @@ impl<'a> Search<'a> {
             near_misses: Vec::new(),
             whole_run: (run.events * share).max(WHOLE_RUN_EVENTS_MIN),
             work: 0,
+            work_max: u64::MAX,
             runs: 1,
             cpu: run.cpu,
             serial: (1, run.cpu),
@@ -127,7 +130,7 @@ impl<'a> Search<'a> {
     }
 
     pub fn is_out_of_budget(&self) -> bool {
-        self.spent() >= BUDGET_RUNS
+        self.spent() >= BUDGET_RUNS || self.work >= self.work_max
     }
 
     /// From now on, a failure must hit the key probes of the present one.
@@ -350,7 +353,11 @@ impl<'a> Search<'a> {
     fn cost(&self, run: &Run) -> u64 {
         // A hang must be waited out.
         let hung = run.failure.as_ref().is_some_and(|it| it.kind == FailureKind::Hang);
-        run.events + if hung { self.whole_run } else { self.least_work() }
+        match run.failure.as_ref().is_some_and(|failure| !failure.kind.is_bug()) {
+            // A check that gives up has first spent all that it may.
+            true => crate::triage::compare::cost(run),
+            false => run.events + if hung { self.whole_run } else { self.least_work() },
+        }
     }
 
     /// The number of retries that a whole run pays for, guessing a plan's cost from its length.
