@@ -20,6 +20,8 @@ const LOSSES_MAX: u64 = 2;
 pub(super) const SLOW_OVER_EVENT: u64 = 50;
 /// Where all processors are slow, any time may include a wait behind this many events.
 const EVENTS_QUEUED: u64 = 128;
+/// Where all nodes pause, an answer may take two pauses, of which a tick's lateness shows only a part.
+pub(super) const TIMES_LATENESS: u64 = 8;
 
 /// What one node knows of everybody's times.
 pub(super) struct Race {
@@ -91,6 +93,7 @@ impl Race {
     /// How long anything may wait for a processor, with none slower than the rest.
     pub(super) fn queueing(&self) -> Span {
         micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED
+            + millis(self.usual(|delays| delays.tick_ms)) * TIMES_LATENESS
     }
 
     pub(super) fn sync_max(&self) -> Span {
@@ -213,11 +216,11 @@ impl Race {
         links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
     }
 
-    /// Whether this node has two or more, and three other nodes have fewer. Each end of one bad link would
+    /// Whether it has two or more, and three other nodes have fewer. Each end of one bad link would
     /// blame the other.
-    pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
-        let own = self.bad_links(self.me, up);
-        own >= 2 && up.iter().filter(|&node| self.bad_links(node, up) < own).count() >= MAJORITY
+    pub(super) fn has_most_bad_links(&self, node: NodeId, up: NodeSet) -> bool {
+        let own = self.bad_links(node, up);
+        own >= 2 && up.iter().filter(|&other| self.bad_links(other, up) < own).count() >= MAJORITY
     }
 }
 
