@@ -235,8 +235,8 @@ fn usual_of_links<T: Ord + Default>(measure: impl Fn(Link) -> Option<T>) -> Opti
     possible_chains().filter_map(worst).min()
 }
 
-/// Of the sets of nodes whose links are all good, the one with most that are `fit`, and then with most of
-/// the `last` chain.
+/// Of the sets of nodes whose links are all good, the one with most that are `fit`, then the largest, and
+/// then the one with most of the `last` chain.
 pub(super) fn best_chain(
     fit: NodeSet,
     last: NodeSet,
@@ -245,7 +245,9 @@ pub(super) fn best_chain(
     let shared =
         |chain: NodeSet, other: NodeSet| chain.iter().filter(|&node| other.contains(node)).count();
     let good = possible_chains().filter(|&chain| links_in(chain).all(&is_good));
-    good.min_by_key(|&chain| Reverse((shared(chain, fit), shared(chain, last))))
+    good.min_by_key(|&chain| {
+        Reverse((shared(chain, fit), chain.iter().count(), shared(chain, last)))
+    })
 }
 
 /// The sixteen sets of three or more nodes.
