@@ -163,7 +163,7 @@ fn mend_after_a_promise_of_a_chain_that_never_started(updates: usize) {
     assert_eq!(lab.force(&[damaged, head, rest[0]]), "+OK");
     lab.wait(Span::secs(15));
     lab.set(head, "key", "new");
-    let value = format!("other IFEQ {}", "w".repeat(1_100));
+    let value = format!("{long} IFEQ {long}");
     (0..updates).for_each(|nth| lab.set(head, &format!("key{}", nth % 40), &value));
 
     // Its turn to be mended comes before it has caught up.
