@@ -229,7 +229,8 @@ fn metrics_need_a_secret_and_count_what_happened() {
     assert!(rig.ask(unauthenticated, "\r\n").starts_with("HTTP/1.1 401"));
     assert_eq!(rig.metric("chain_members"), 5);
     let conn = rig.log_in();
-    rig.ask(conn, "GET a\nGET b\nREADMODE CLOCKFREE\nGET c\nINCR a\n");
+    rig.ask(conn, "GET a\nGET b\nREADMODE CLOCKFREE\nGET c\nPING\nGET d\nINCR a\n");
+    assert_eq!(rig.metric(r#"commands_total{outcome="logged_read"}"#), 1);
     assert_eq!(rig.metric(r#"commands_total{outcome="lease_read"}"#), 2);
     assert_eq!(rig.metric(r#"commands_total{outcome="clock_free_read"}"#), 1);
     assert_eq!(rig.metric(r#"command_seconds_count{kind="write"}"#), 1);
