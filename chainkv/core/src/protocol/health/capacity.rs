@@ -158,12 +158,7 @@ impl Capacity {
         };
         let in_turn = (1..NODES).map(|offset| (me.index() + offset) % NODES);
         let due = in_turn.filter(|&to| rates[to].is_some() && is_due(&self.links[to]));
-        // A narrow link holds up the probes that follow, so the likeliest to be narrow come last.
-        let full_links = |to: usize| {
-            let inbound = all().filter(|sender| sender.full.contains(NodeId(to as u8))).count();
-            inbound + rates[to].map_or(0, |own| own.full.iter().count())
-        };
-        let to = due.min_by_key(|&to| (self.links[to].probed.map(|(at, _)| at), full_links(to)));
+        let to = due.min_by_key(|&to| self.links[to].probed.map(|(at, _)| at));
         let to = to.filter(|_| self.step.is_none())?;
         (self.links[to].probed, self.links[to].probed_rate) = (Some((now, limits)), 0);
         let bytes_max = limits.highest * TIMES_WIDER / TICKS_A_SECOND as u32;

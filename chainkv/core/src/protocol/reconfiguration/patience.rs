@@ -136,7 +136,7 @@ impl Protocol {
     /// A member that is dropped without finding itself slow may well answer the seal. It stays out even so.
     pub(super) fn distrust_accused(&mut self, io: &mut Io<'_>, reason: Reason) {
         if let Reason::Evict(node, why) = reason
-            && !self.health.peers.latest(node).is_some_and(|(peer, _)| peer.slow.is_some())
+            && self.health.peers.latest(node).is_none_or(|(peer, _)| peer.slow.is_none())
             && why != EvictionReason::Left
             && node != self.me.node
             && let Some(own) = &self.membership
