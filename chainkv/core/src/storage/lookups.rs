@@ -1,6 +1,8 @@
 //! Reading the engine without waiting for the disk. Before commands are carried out, an IO task
 //! looks up those of their keys that are not in memory, and the table keeps what it found.
 //!
+//! Most entries need none, since they carry their values; see `read_once.rs`.
+//!
 //! A lookup keeps only as much of each value as its command needs, and stops keeping long ones once
 //! it has a few megabytes, or stops altogether after a given number of pages. A read is then answered in part. An entry is applied as a whole, so it
 //! gets further rounds, until a trial run finds all that it needs in memory.
@@ -39,10 +41,12 @@ pub(super) struct Lookups {
     under_way: usize,
     /// How many of them are for the next entry to be applied.
     pub(super) for_writes: usize,
+    /// How many more there are for requests that have yet to be submitted; see `read_once.rs`.
+    pub(super) for_gateway: usize,
     /// The index that had been applied when the last round of those began.
     pub(super) last_round: Option<u64>,
     /// Ticks since one ended, or since there was none.
-    ticks_waited: u64,
+    pub(super) ticks_waited: u64,
     /// The index that had been applied when a lookup for entries last met damage.
     failed_at: Option<u64>,
     /// Whether that was since the last tick, so that it is too soon to try again.
@@ -99,7 +103,7 @@ impl Store {
     }
 
     /// Whether an earlier format may have recorded IDs, among which each new one must be looked up.
-    fn may_have_old_ids(&self) -> bool {
+    pub(super) fn may_have_old_ids(&self) -> bool {
         self.table.in_memory(expiring_ids::COUNT_KEY, WHOLE) != Some(None)
     }
 
@@ -162,9 +166,12 @@ impl Store {
             return;
         };
         let mut overflows = |key: &[u8], _| {
-            let key = Key::new(key);
-            if let Some(value) = saved.get(&key) {
-                since.values.insert(key.into_owned(), value.map(Bytes::copy_from_slice), WHOLE);
+            if let Some(value) = saved.get(key) {
+                since.values.insert(
+                    Key::new(key).into_owned(),
+                    value.map(Bytes::copy_from_slice),
+                    WHOLE,
+                );
             }
             since.values.weight > 2 * VALUES_BYTES_MAX
         };
@@ -206,6 +213,7 @@ impl Store {
         if self.lookups.for_writes > 0 || self.lookups.is_resting {
             return false;
         }
+        self.take_carried_values(host);
         let (applied, mut keys) = (Some(self.applied().index), self.wanted_by_next());
         if keys.is_empty() {
             return true;
@@ -256,8 +264,11 @@ impl Store {
         // syncs.
         self.list_keys(commands, usize::MAX, &mut keys);
         while let Some(later) = entries.next().filter(|_| keys.len() < WRITE_KEYS) {
-            self.list_keys(later.commands(), usize::MAX, &mut keys);
+            if !self.carries_values(later) {
+                self.list_keys(later.commands(), usize::MAX, &mut keys);
+            }
         }
+        keys.retain(|wanted| !self.table.is_given(&wanted.key, wanted.bytes));
         keys
     }
 
@@ -283,12 +294,12 @@ impl Store {
 
     /// How many lookups are waiting for the disk.
     pub(crate) fn lookups_under_way(&self) -> usize {
-        self.lookups.under_way
+        self.lookups.under_way + self.lookups.for_gateway
     }
 
     /// Whether any lookup holds a view of the engine.
     pub(super) fn is_looking_up(&self) -> bool {
-        self.lookups.under_way > 0
+        self.lookups_under_way() > 0
     }
 
     /// To be called at each tick. Returns whether lookups have stood still since the last.
