@@ -90,6 +90,7 @@ That was not enough: an edit that moved the race into a new function, and kept t
 | **Sweep the changed functions, and those on the stalled thread's stack** | It costs a run for each site that runs, times the variations that catch the old build eight times. |
 
 Some function runs from one end of the window to the other. If the edit left that function alone, it was on the stack of the old stall, and the sites on either side of that call stand for the rest.
+An edit may also turn a call to another function that was there all along, so a function that only the new build runs counts as changed. A second reading found that.
 Functions are matched by a hash of their code without addresses, so a program needs no symbols, and a renamed function is no change.
 
 A script's window has no site, and the interpreter's own functions say nothing of it. So there an `access_stall` stands in on both builds, and a true fix is inconclusive unless that catches the old one.

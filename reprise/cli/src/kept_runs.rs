@@ -10,7 +10,7 @@ use reprise_campaign::guided::failure_id;
 use reprise_driver::runner::{Build, BuildId, Run};
 use reprise_driver::triage::{BuildOracle, Oracle, RunMode, Step, TriageError};
 use reprise_plan::{Catalog, FailureKind, FunctionShape, Plan};
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::path::PathBuf;
@@ -204,6 +204,10 @@ impl Oracle for Keeping<'_> {
 
     fn functions(&self, detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         self.oracle.functions(detailed)
+    }
+
+    fn shapes_that_run(&self, plans: &[Plan]) -> Result<BTreeSet<u64>, TriageError> {
+        self.oracle.shapes_that_run(plans)
     }
 
     fn begin(&self, step: Step) {

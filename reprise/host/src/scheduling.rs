@@ -198,6 +198,8 @@ impl<'a> StallSite<'a> {
 pub struct FunctionShape {
     /// The last part of its file's path.
     pub file: String,
+    /// That file's place among the build's.
+    pub file_number: usize,
     /// Its addresses in that file.
     pub code: Range<u64>,
     /// A hash of its code, which stays the same when it or anything that it uses moves.

@@ -75,7 +75,8 @@ impl Image {
 
     /// The functions of those files, with the sites of those that have the `detailed` shapes.
     pub fn function_shapes(&self, detailed: &BTreeSet<u64>) -> Vec<FunctionShape> {
-        self.code.values().flat_map(|file| file.function_shapes(detailed)).collect()
+        let files = self.code.values().enumerate();
+        files.flat_map(|(number, file)| file.function_shapes(number, detailed)).collect()
     }
 
     /// Has it keep what runs rewrite, for a process that makes only one run.

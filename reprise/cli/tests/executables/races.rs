@@ -232,6 +232,26 @@ fn taking_the_io_out_of_a_window_is_no_fix_even_without_symbols() {
 }
 
 #[test]
+fn turning_to_another_function_with_the_same_race_is_no_fix() {
+    let workdir = compiled("applied.c");
+    describe_with_plain_seeds(&workdir, "program = './guest'");
+    workdir.write("plan.json", &stall_and_kill("write"));
+    let source = workdir.read("applied.c");
+    let [start, end] =
+        ["state.number++;", "state.applied++;"].map(|step| source.find(step).unwrap());
+    let race = &source[start..end];
+    let ways = format!(
+        "void loud(void) {{ {} state.applied++; }}\nvoid quiet(void) {{ {} state.applied++; }}\nint main(",
+        race.replace("check_change();", "write(1, \"\\n\", 1);"),
+        race.replace("check_change();", ""),
+    );
+    let source =
+        source.replace(&format!("{race}state.applied++;"), "loud();").replace("int main(", &ways);
+    let verdict_with = verifier(&workdir, &source, "cc -w -o guest edited.c");
+    assert_eq!(verdict_with(&source.replace("loud();", "quiet();"), 1), "not_fixed");
+}
+
+#[test]
 fn a_true_fix_is_verified_in_a_program_with_many_busy_functions() {
     let workdir = compiled("applied.c");
     describe_with_plain_seeds(&workdir, "program = './guest'");

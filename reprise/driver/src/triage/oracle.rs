@@ -5,6 +5,7 @@ use crate::runner::{Build, BuildId, Run, RunError, Runner};
 use crate::triage::parallel::{Batch, RunMode, on_threads};
 use crate::triage::{Allowance, Step};
 use reprise_plan::{Catalog, FunctionShape, Plan};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 /// Runs plans on one build.
@@ -39,6 +40,11 @@ pub trait Oracle: Sync {
     /// The functions of the build's executables, with the sites of those that have the `detailed` shapes.
     fn functions(&self, _detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         Ok(Vec::new())
+    }
+
+    /// The shapes of those functions that run in any of these plans.
+    fn shapes_that_run(&self, _plans: &[Plan]) -> Result<BTreeSet<u64>, TriageError> {
+        Ok(BTreeSet::new())
     }
 
     /// Is told of each step of a verification as that begins, so that it can show the time left.
@@ -163,6 +169,10 @@ impl Oracle for BuildOracle {
 
     fn functions(&self, detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         Ok(Runner::new(&self.build).functions(detailed)?)
+    }
+
+    fn shapes_that_run(&self, plans: &[Plan]) -> Result<BTreeSet<u64>, TriageError> {
+        Ok(Runner::new(&self.build).shapes_that_run(plans)?)
     }
 
     fn jobs(&self) -> usize {

@@ -11,12 +11,22 @@ use xxhash_rust::xxh3::xxh3_64;
 
 impl Executable {
     /// All its functions. Only those with the `detailed` shapes have their sites listed.
-    pub fn function_shapes(&self, detailed: &BTreeSet<u64>) -> Vec<FunctionShape> {
+    pub fn function_shapes(
+        &self,
+        file_number: usize,
+        detailed: &BTreeSet<u64>,
+    ) -> Vec<FunctionShape> {
         let elf = Elf::parse(self.original).expect("it has been loaded");
         let describe = |code: &Range<u64>| {
             let shape = self.shape_of(code, elf.bytes_at(code)?);
             let sites = if detailed.contains(&shape) { self.sites_in(code) } else { Vec::new() };
-            Some(FunctionShape { file: self.name.clone(), code: code.clone(), shape, sites })
+            Some(FunctionShape {
+                file: self.name.clone(),
+                file_number,
+                code: code.clone(),
+                shape,
+                sites,
+            })
         };
         self.functions.0.iter().filter_map(|function| describe(&function.range)).collect()
     }

@@ -2,8 +2,9 @@
 
 use super::process::{Process, misunderstood};
 use super::{Input, RunError, Runner};
-use reprise_plan::FunctionShape;
 use reprise_plan::protocol::{Reply, Request, Tracing};
+use reprise_plan::{FunctionShape, Plan};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 /// Ranges of addresses, for each file of a build's code.
@@ -24,6 +25,25 @@ impl Runner {
             Reply::Functions(functions) => Ok(functions),
             _ => Err(misunderstood("it did not answer with its functions")),
         }
+    }
+
+    /// The shapes of the functions that run in any of these plans.
+    pub(crate) fn shapes_that_run(&mut self, plans: &[Plan]) -> Result<BTreeSet<u64>, RunError> {
+        let functions = self.functions(&[])?;
+        let mut watched = vec![Vec::new(); self.guest_files()?.len()];
+        for function in &functions {
+            let file = watched.get_mut(function.file_number);
+            file.ok_or_else(|| misunderstood("a function is in no file"))?
+                .push(function.code.clone());
+        }
+        let (mut ran, _) = self.watch(watched, plans.iter().map(Input::Plan))?;
+        ran.iter_mut().for_each(|ranges| ranges.sort_by_key(|range| range.start));
+        let has_run = |FunctionShape { file_number, code, .. }: &&FunctionShape| {
+            let ranges = ran.get(*file_number).map_or(&[][..], Vec::as_slice);
+            let next = ranges.get(ranges.partition_point(|range| range.end <= code.start));
+            next.is_some_and(|range| range.start < code.end)
+        };
+        Ok(functions.iter().filter(has_run).map(|function| function.shape).collect())
     }
 
     /// Runs inputs in one new process, until they end or the process does. Returns the part of

@@ -1,9 +1,9 @@
 //! Finds where an edit may have left the window of a race that a `site_stall` showed.
 //!
 //! The old site proves nothing: the edit may have moved that instruction or I/O call out of the window, and
-//! left the window open. But some function runs from one end of the window to the other. Either the edit has
-//! changed that function, or it was on the stack of the stalled thread. So the stall is tried at each site of
-//! such functions that runs.
+//! left the window open. But some function runs from one end of the window to the other. Either that function
+//! was on the stack of the stalled thread, or it is *new*: the edit has changed it, or has made it run. So the
+//! stall is tried at each site of such functions that runs.
 
 use crate::runner::Run;
 use crate::triage::parallel::run_all;
@@ -22,8 +22,10 @@ const ACCESSES_PER_SECOND: u32 = 100;
 /// The code of the builds before and after an edit.
 pub(super) struct Edit {
     old: Vec<FunctionShape>,
-    /// The new build's functions that are changed, or that were on a stalled thread's stack.
-    new: Vec<FunctionShape>,
+    /// The new build's functions that are new, or that were on a stalled thread's stack.
+    swept: Vec<FunctionShape>,
+    /// The shapes of those that are new.
+    new: BTreeSet<u64>,
 }
 
 /// The ways in which one stall of a plan must be tried.
@@ -54,19 +56,24 @@ pub(super) fn stalls_of<'a>(plan: &Plan, run: &'a Run) -> Vec<(usize, Option<&'a
 }
 
 impl Edit {
+    /// `catches` are plans that show the bug on the old build.
     pub fn between<'a>(
         before: &dyn Oracle,
         after: &dyn Oracle,
         stalls: impl Iterator<Item = &'a FaultEffect>,
+        catches: impl Iterator<Item = &'a Plan>,
     ) -> Result<Edit, TriageError> {
-        let mut edit = Edit { old: before.functions(&[])?, new: Vec::new() };
-        let old = BTreeSet::from_iter(edit.old.iter().map(|function| function.shape));
-        let mut wanted = BTreeSet::from_iter(after.functions(&[])?.iter().map(|new| new.shape));
-        wanted.retain(|shape| !old.contains(shape));
+        let old = before.functions(&[])?;
+        let unchanged = BTreeSet::from_iter(old.iter().map(|function| function.shape));
+        let harmless = Vec::from_iter(catches.map(with_harmless_stalls));
+        let mut new = &after.shapes_that_run(&harmless)? - &before.shapes_that_run(&harmless)?;
+        let shapes = after.functions(&[])?.into_iter().map(|function| function.shape);
+        new.extend(shapes.filter(|shape| !unchanged.contains(shape)));
+        let mut edit = Edit { old, swept: Vec::new(), new };
         let frames = stalls.flat_map(|effect| edit.frames(effect)).flatten();
-        wanted.extend(frames.map(|(shape, _)| shape));
-        edit.new = after.functions(&Vec::from_iter(wanted))?;
-        edit.new.retain(|function| !function.sites.is_empty());
+        let wanted = frames.map(|(shape, _)| shape).chain(edit.new.iter().copied());
+        edit.swept = after.functions(&Vec::from_iter(wanted))?;
+        edit.swept.retain(|function| !function.sites.is_empty());
         Ok(edit)
     }
 
@@ -88,13 +95,12 @@ impl Edit {
         let Some(frames) = stall.and_then(|effect| self.frames(effect)) else {
             return Window::Interpreted;
         };
-        let old = BTreeSet::from_iter(self.old.iter().map(|function| function.shape));
         let mut functions = Vec::new();
-        for FunctionShape { file, code, shape, sites } in &self.new {
+        for FunctionShape { file, code, shape, sites, .. } in &self.swept {
             let named = |sites: &[u64]| {
                 Vec::from_iter(sites.iter().map(|address| format!("{file}+{address:#x}")))
             };
-            if !old.contains(shape) {
+            if self.new.contains(shape) {
                 functions.push(Function { sites: named(sites), nearest: Vec::new() });
             }
             for (_, offset) in frames.iter().filter(|(own, _)| own == shape) {
@@ -171,6 +177,17 @@ impl Window {
 
 fn follows_a_stall(fault: &Fault) -> bool {
     fault.on.as_ref().is_some_and(|on| on.after == Some(Happening::SiteStall))
+}
+
+/// The same plan, but its stalls are too short to show a race, and set the same faults off on any build.
+fn with_harmless_stalls(plan: &Plan) -> Plan {
+    let mut plan = plan.clone();
+    for fault in &mut plan.faults {
+        if let Action::SiteStall(site) = &mut fault.action {
+            (*site, fault.lasts) = ("*".into(), Span::micros(1));
+        }
+    }
+    plan
 }
 
 fn with_brief_stalls(plan: &Plan, index: usize, sites: &[&String]) -> Plan {

@@ -16,7 +16,7 @@ use reprise_plan::{Action, Plan};
 const CATCHES_PER_SITE: usize = 8;
 const VARIATIONS_MAX: usize = 16 * ROUND;
 /// So many of the variations are used to see which sites run.
-const SURVEYED_VARIATIONS: usize = 4;
+const SURVEYED_VARIATIONS: usize = CATCHES_PER_SITE;
 
 impl ExtendedSearch<'_> {
     pub(super) fn sweep_stalls(&mut self) -> Result<(), TriageError> {
@@ -27,12 +27,15 @@ impl ExtendedSearch<'_> {
         if stalls.is_empty() {
             return Ok(());
         }
-        let edit = Edit::between(before, *after, stalls.iter().filter_map(|stall| stall.1))?;
+        let catches = || trials.iter().filter(|trial| trial.is_catch());
+        let effects = stalls.iter().filter_map(|stall| stall.1);
+        let plans = catches().take(SURVEYED_VARIATIONS).map(|catch| &catch.plan);
+        let edit = Edit::between(before, *after, effects, plans)?;
         let windows = stalls.into_iter().map(|(index, effect)| (index, edit.window_of(effect)));
         let (interpreted, native): (Vec<_>, Vec<_>) =
             windows.partition(|(_, window)| matches!(window, Window::Interpreted));
 
-        let catches = trials.iter().filter(|trial| trial.is_catch()).cycle();
+        let catches = catches().cycle();
         let variations = catches.zip(NUMBERS_FROM..).take(VARIATIONS_MAX).map(|(catch, number)| {
             let mut plan = reroll(&with_sites_of(&original.plan, catch.plan.clone()), number);
             interpreted.iter().for_each(|(index, _)| stall_at_any_access(&mut plan, *index));
