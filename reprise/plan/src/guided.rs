@@ -71,6 +71,8 @@ pub struct News {
     pub hunt_runs: u32,
     /// Some that it has not been told yet.
     pub lessons: Vec<Lesson>,
+    /// The failures that the hunt has had and that a run may go past, each with how often.
+    pub found: Vec<(crate::IgnoredSymptom, u64)>,
 }
 
 /// What a short run showed.

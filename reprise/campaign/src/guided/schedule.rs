@@ -81,7 +81,7 @@ impl Schedule {
         // On a farm each core has a corpus of its own, which counts few of the others' runs.
         let on_a_farm = self.runs.saturating_mul(corpus.replays_one_in.into());
         let hunt_runs = corpus.runs.saturating_sub(self.runs_before).max(on_a_farm);
-        News { hunt_runs: hunt_runs.try_into().unwrap_or(u32::MAX), lessons }
+        News { hunt_runs: hunt_runs.try_into().unwrap_or(u32::MAX), lessons, found: Vec::new() }
     }
 
     pub fn next(&mut self, corpus: &mut Corpus, rng: &mut Rng) -> Source {

@@ -1,6 +1,6 @@
 //! A hunt does not pass unless it has hit each SDK assertion that must be hit.
 
-use crate::workdir::{Running, Workdir, text};
+use crate::workdir::{Running, Workdir, list, text};
 use crate::{run, start_farm};
 use serde_json::json;
 
@@ -44,6 +44,23 @@ fn an_assertion_that_must_be_hit_needs_one_run_in_which_it_holds() {
     for kind in ["always", "reachability"] {
         run(&system("", &line(kind, false, false, false), ":"), 0, HUNT);
     }
+}
+
+#[test]
+fn a_search_goes_past_a_common_failure_and_finds_the_one_that_it_hides() {
+    let common = line("always", true, true, false);
+    let hidden = common.replace("it adds up", "it survives a restart");
+    let workdir = system("", &common, &format!("{common}; {hidden}"));
+    let hunt = "hunt --guided --runs 60 --jobs 1 --no-shrink";
+    let properties = |hunt: &str| {
+        let findings = run(&workdir, 1, hunt)["findings"].take();
+        let properties =
+            list(&findings).iter().map(|finding| text(&finding["property"]).to_owned());
+        Vec::from_iter(std::collections::BTreeSet::from_iter(properties))
+    };
+    workdir.write("never.toml", "guided.goes_past_after = 0");
+    assert_eq!(properties(&format!("{hunt} --profile never.toml")), ["it adds up"]);
+    assert_eq!(properties(hunt), ["it adds up", "it survives a restart"]);
 }
 
 #[test]

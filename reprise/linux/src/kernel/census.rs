@@ -13,8 +13,9 @@ use rustc_hash::FxHashMap;
 use syscalls::x86_64::Sysno;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// So many accesses are watched in each life of a node, which bounds what a census costs.
-const ACCESSES_MAX: u64 = 1 << 27;
+/// So many of a thread's accesses are watched in each period. Any more are mostly those of a long loop, and
+/// each takes tens of nanoseconds.
+const ACCESSES_PER_PERIOD: u64 = 1 << 18;
 /// A site is steady once it has been visited in so many periods, each of so many nanoseconds.
 const STEADY_PERIODS: u32 = 5;
 const PERIOD: u64 = 1 << 27;
@@ -24,7 +25,8 @@ const CALL_FRAMES: usize = 16;
 
 #[derive(Default)]
 pub(super) struct Census {
-    accesses: u64,
+    /// For each thread: the latest period in which it was watched, and its accesses in that.
+    accesses: FxHashMap<u32, (u64, u64)>,
     shared: Option<SharedSites>,
     /// For each site: the latest period in which it was visited, and in how many it has been.
     periods: FxHashMap<u64, (u64, u32)>,
@@ -45,7 +47,11 @@ impl Census {
 impl Kernel {
     #[inline]
     pub(super) fn is_taking_census(&self) -> bool {
-        self.scheduler.interest.sites && self.census.accesses < ACCESSES_MAX
+        let is_spent = |&(period, accesses): &(u64, u64)| {
+            period == self.clock.monotonic / PERIOD && accesses >= ACCESSES_PER_PERIOD
+        };
+        self.scheduler.interest.sites
+            && !self.census.accesses.get(&self.threads[self.current].ordinal).is_some_and(is_spent)
     }
 
     /// Tells an I/O call from those that other code makes. It is made from names, so it means the same in
@@ -71,13 +77,14 @@ impl Running<'_> {
             return;
         }
         let (left, period) = (self.arena.processor.room_in_log(), self.clock.monotonic / PERIOD);
-        self.census.accesses += room - left;
         self.scheduler.steps += room - left;
         let Kernel { census, arena, processes, current_process, threads, current, .. } =
             self.kernel;
         census.recent.resize(RECENT_SITES, (0, 0));
         let (numbering, thread) =
             (Numbering::of(&processes[*current_process]), threads[*current].ordinal);
+        let watched = census.accesses.entry(thread).or_default();
+        *watched = (period, room - left + if watched.0 == period { watched.1 } else { 0 });
         let mut news = Vec::new();
         for access in (left + 1..=room).rev().map(|place| arena.processor.logged(place)) {
             census.shared.get_or_insert_with(SharedSites::new).learn(access, thread, &numbering);

@@ -178,8 +178,6 @@ pub(crate) struct Thread {
     pub call: Option<Unfinished>,
     /// Whether a `site_stall` has stopped it just as it began one.
     is_before_call: bool,
-    /// Present if one has stopped it before an access, and a search wants to know what happens to that.
-    awaited_operand: Option<Box<site_stalls::Operand>>,
     /// The descriptor on which that call has waited, and its object. The call keeps that open, and
     /// goes on using it, even if another thread closes the descriptor.
     pub held: Option<(i32, ObjectId)>,

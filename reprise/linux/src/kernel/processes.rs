@@ -97,7 +97,6 @@ impl Kernel {
             wakes_at: NEVER,
             call: None,
             is_before_call: false,
-            awaited_operand: None,
             held: None,
             work: None,
             robust_list: 0,

@@ -184,9 +184,6 @@ impl Running<'_> {
     /// Runs the current thread until it stops. Says whether it is still runnable.
     fn run_current(&mut self) -> bool {
         self.note_activity();
-        if let Some(operand) = self.thread().awaited_operand.take() {
-            self.look_for_contest(*operand);
-        }
         let mut in_call =
             self.thread().call.is_some() || std::mem::take(&mut self.thread().is_before_call);
         let mut has_waited = self.thread().call.is_some();

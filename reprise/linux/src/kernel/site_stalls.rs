@@ -22,13 +22,6 @@ pub(super) struct SiteStalls {
     checked: Vec<(usize, u64)>,
 }
 
-/// The memory that a stalled thread is about to use, as it was when the thread stopped.
-pub(super) struct Operand {
-    fault: usize,
-    address: u64,
-    bytes: Vec<u8>,
-}
-
 impl SiteStalls {
     #[inline]
     pub fn awaits_an_instruction(&self) -> bool {
@@ -93,30 +86,8 @@ impl Running<'_> {
         };
         let fault = stalls.faults.iter().copied().find(waits_here);
         let Some(fault) = fault else { return Some(true) };
-        if self.scheduler.interest.features {
-            let is_exact = matches!(site_of(machine(self.host), fault), StallSite::Instruction(..));
-            self.thread().awaited_operand = self.next_operand(fault).filter(|_| is_exact);
-        }
         self.stall_for(fault);
         Some(false)
-    }
-
-    fn next_operand(&self, fault: usize) -> Option<Box<Operand>> {
-        let instruction = self.instruction_at(self.threads[self.current].registers.rip);
-        let (address, mut bytes) =
-            (self.address_used_by(&instruction)?, vec![0; instruction.memory_size().size()]);
-        self.memory().read_bytes(address, &mut bytes).ok()?;
-        Some(Box::new(Operand { fault, address, bytes }))
-    }
-
-    /// Called as a stalled thread goes on. If its operand has changed, no lock kept the others from that.
-    #[cold]
-    pub(super) fn look_for_contest(&mut self, Operand { fault, address, bytes }: Operand) {
-        let mut now = bytes.clone();
-        if self.memory().read_bytes(address, &mut now).is_ok() && now != bytes {
-            let site = self.machine().named_sites(fault)[0].clone();
-            self.machine().found_shared_site(&site, true);
-        }
     }
 
     /// Called before the first try of a system call. Says whether the thread has been stopped instead.

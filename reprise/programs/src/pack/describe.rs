@@ -30,7 +30,11 @@ const QUICK_START: Span = Span::millis(500);
 /// The other runs have faults from the boot on, since a first start has bugs of its own.
 const WAITING_PERCENT: u32 = 90;
 /// Some things happen only once a minute, such as a checkpoint or the end of a session.
-const LONG_RUNS: &str = "[variants.minutes]\nshare = 6\nduration = '180s'\nguided.shares = { seeds = 100, cycles = 0, thread_races = 0 }";
+const LONG_RUNS: &str = "[variants.minutes]\nshare = 6\nduration = '180s'\nguided.shares = { seeds = 100, cycles = 0, thread_races = 0, site_stalls = 0, site_kills = 0 }";
+const ONE_NODE: &str = include_str!("one_node.toml");
+/// The specialists for a promise of service keep a little without one, since heavy load finds other bugs too.
+const NO_SERVICE: &str =
+    "guided.shares = { one_failure = 3, under_pressure = 3, comebacks = 3, client_shapes = 3 }";
 /// With few keys, a lost write is overwritten before anybody reads it.
 const MANY_KEYS: &str = "workload.keys = [2, 96]";
 const STEERING: &str = "workload.steered_percent = 60";
@@ -343,6 +347,14 @@ fn profile(
     folders: &[Folder],
 ) -> String {
     let mut profile = table(DEFAULT_PROFILE);
+    if let [group] = &file.node[..]
+        && group.count == 1
+    {
+        overlay(&mut profile, table(ONE_NODE));
+    }
+    if file.service.is_none() {
+        overlay(&mut profile, table(NO_SERVICE));
+    }
     if file.profile.get("settings").is_some_and(|it| it.get("tears_leave_garbage").is_some()) {
         // That setting describes a tear within a sector, and would otherwise have no effect.
         overlay(&mut profile, table("settings.tear_bytes = 1"));

@@ -14,7 +14,7 @@ use std::rc::Rc;
 /// It bounds the memory.
 const SITES_MAX: usize = 200_000;
 /// Each census waits for this many more turns than the one before did.
-const TURNS_PER_CENSUS: u64 = 10;
+const TURNS_PER_CENSUS: u64 = 30;
 
 /// A site as one run showed it.
 struct Visited {
@@ -112,6 +112,10 @@ impl Sites {
         pool.add(function, (name.clone(), first_at));
     }
 
+    pub fn pick_call(&self, rng: &mut Rng) -> Option<Reached> {
+        self.calls.pick(rng).cloned()
+    }
+
     pub fn pick(&self, rng: &mut Rng) -> Option<Reached> {
         // A pool with few functions has soon had all that it needs.
         let pools = [(8, &self.atomic), (4, &self.shared), (2, &self.calls), (1, &self.others)];
@@ -159,9 +163,9 @@ impl Census {
     /// Says whether the specialist's next plan is to list its sites. Ever fewer do.
     pub fn takes_turn(&mut self) -> bool {
         self.is_due = self.turns_left == 0;
-        self.turns_left =
-            if self.is_due { 1 + self.asked * TURNS_PER_CENSUS } else { self.turns_left - 1 };
         self.asked += u64::from(self.is_due);
+        self.turns_left =
+            if self.is_due { self.asked * TURNS_PER_CENSUS } else { self.turns_left - 1 };
         self.is_due
     }
 

@@ -28,8 +28,8 @@ use crate::{Profile, Rng, System, Watcher, catalog};
 use fingerprint::Fingerprinter;
 use repair::{cap, repair};
 use reprise_plan::{
-    Catalog, Fingerprint, GuidedRun, News, NodeId, Plan, PlanError, RunPoint, SearchStep, Seed,
-    Shares, Span,
+    Catalog, Fingerprint, GuidedRun, IgnoredSymptom, News, NodeId, Plan, PlanError, RunPoint,
+    SearchStep, Seed, Shares, Span,
 };
 use sightings::Seen;
 use std::collections::BTreeMap;
@@ -40,6 +40,8 @@ const RUNS_PER_WHOLE_CALM: u64 = 32;
 /// The short calm settles where this many runs pass for each that must be made again with the whole
 /// calm. An idle second costs far less than a retry, so retries are kept rare.
 const PASSES_PER_RETRY: u64 = 48;
+/// The share of new plans that go past each common failure. The others may show another bug with its symptom.
+const GOING_PAST_PERCENT: u32 = 90;
 const RUNS_PER_SHARES_REPORT: u64 = 256;
 
 /// The part of a guided search that lives in a build's process. What it does depends only on the
@@ -53,6 +55,8 @@ pub struct Search {
     /// How long a run is at first given to recover. The profile's calm is generous, and would be
     /// most of a short run, so a run gets all of it only if it fails with less. Each variant has its own.
     short_calms: BTreeMap<String, Span>,
+    /// The failures that the hunt has had so often that they only hide others.
+    common: Vec<IgnoredSymptom>,
 }
 
 /// A short run that is ready to be made.
@@ -99,12 +103,15 @@ impl Search {
         strategy.set_shares(shares);
         let all = rules.variants.iter().chain([&rules]);
         let short_calms = all.map(|it| (it.variant.clone(), it.calm / 8)).collect();
-        Search { short_calms, rules, catalog, rng, strategy, runs: 0 }
+        Search { short_calms, rules, catalog, rng, strategy, runs: 0, common: Vec::new() }
     }
 
     /// Learns what the hunt's other processes have done. A lesson may be anything, and one that does not
     /// fit this build and profile is passed over.
-    pub fn hear<S: System>(&mut self, News { hunt_runs, lessons }: News) {
+    pub fn hear<S: System>(&mut self, News { hunt_runs, lessons, mut found }: News) {
+        let enough = u64::from(self.rules.guided.goes_past_after);
+        found.retain(|(_, count)| enough > 0 && *count >= enough);
+        self.common = found.into_iter().map(|(symptom, _)| symptom).collect();
         self.strategy.set_hunt_runs(hunt_runs.into());
         for lesson in lessons {
             let Ok(mut plan) = serde_json::from_str(&lesson.plan) else { continue };
@@ -139,6 +146,10 @@ impl Search {
             SearchStep::Vary(plan) => self.strategy.vary(&plan)?,
             SearchStep::Propose => self.strategy.propose(),
         };
+        // A mutation would inherit what its parent went past.
+        candidate.plan.report = self.rules.of(&candidate.plan).report.clone();
+        let passed = self.common.iter().filter(|_| self.rng.percent(GOING_PAST_PERCENT));
+        candidate.plan.report.ignore.extend(passed.cloned());
         let is_whole = self.rng.below(RUNS_PER_WHOLE_CALM) == 0;
         let Rules { variant, calm, .. } = self.rules.of(&candidate.plan);
         candidate.plan.calm_for = if is_whole { *calm } else { self.short_calms[variant] };

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 
 /// It bounds the memory.
 const SITES_MAX: usize = 20_000;
-const FEW_CONTESTED: usize = 16;
 
 #[derive(Default)]
 pub(super) struct SharedSites {
@@ -28,13 +27,6 @@ impl SharedSites {
 
     pub fn is_empty(&self) -> bool {
         self.known.is_empty()
-    }
-
-    /// One that has been contested. The fewer those are, the less often there is one, since each needs
-    /// only so many stalls.
-    pub fn contested(&self, rng: &mut Rng) -> Option<String> {
-        let list = &self.lists[1];
-        list.get(rng.below(list.len().max(FEW_CONTESTED) as u64) as usize).cloned()
     }
 
     /// Up to `count` of them. They are contested ones if that is asked for, and there are any.

@@ -21,9 +21,6 @@ use std::rc::Rc;
 /// This many runs are made before any is mutated, so that what is rare can be told from what is
 /// not.
 const RUNS_BEFORE_MUTATIONS: u64 = 4;
-/// Random plans find shallow bugs soonest, so they get extra turns early on: half of all turns
-/// after this many runs of the whole hunt, and ever fewer later.
-const RUNS_AT_HALF_RANDOM: u32 = 30;
 
 /// A process takes its runs to stand for those of at most so many others. In a wider hunt, it would give
 /// up on each feature and lead after one try.
@@ -142,8 +139,10 @@ impl Strategy {
         let enabled = (0..families.len()).filter(|&it| families[it].share > 0);
         let place = |&it: &usize| families[it].spent.place(*usual_cost, families[it].share);
         let family = enabled.min_by_key(place).unwrap_or(0);
-        let early = u64::from(RUNS_AT_HALF_RANDOM);
-        let is_random = *runs < RUNS_BEFORE_MUTATIONS || rng.below(early + hunt_runs) < early;
+        // Random plans find shallow bugs soonest, so they get extra turns early on.
+        let early = u64::from(rules.guided.runs_at_half_random);
+        let is_random =
+            *runs < RUNS_BEFORE_MUTATIONS.min(early) || rng.below(early + hunt_runs) < early;
         let specialist =
             families[family].specialists.next(*usual_cost).filter(|_| family > 0 || !is_random);
         let (rules, features) = match family.checked_sub(1) {

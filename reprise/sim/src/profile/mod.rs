@@ -199,6 +199,10 @@ pub(crate) struct GuidedRules {
     _events: serde::de::IgnoredAny,
     pub read_after_write_percent: u32,
     pub signals: Vec<Signal>,
+    /// After so many runs of a hunt, half of all turns still go to extra random plans.
+    pub runs_at_half_random: u32,
+    /// Once a hunt has had a failure so often, most short runs go past it. Zero means never.
+    pub goes_past_after: u32,
     /// Replaces the usual share of each specialist that it names.
     pub shares: BTreeMap<String, u32>,
     /// An older name for `shares.random`.

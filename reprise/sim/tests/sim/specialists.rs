@@ -221,7 +221,7 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
         let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
         let mut search =
             Search::new::<Lab<SyncsTooEarly>>(profile, Seed(seed), &Default::default());
-        search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs, lessons: Vec::new() });
+        search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs, ..News::default() });
         let is_extreme = |_: &u32| {
             let prepared = search.prepare(SearchStep::Propose).unwrap();
             let size = prepared.plan().settings["width"];
@@ -240,7 +240,7 @@ fn runs_of(seed: u64, lessons: Vec<Lesson>, count: usize) -> Vec<(Plan, Box<Guid
     let profile = Profile::parse::<Lab<SyncsTooEarly>>("aim.episode_gap = ['1ms', '500ms']");
     let mut search =
         Search::new::<Lab<SyncsTooEarly>>(profile.unwrap(), Seed(seed), &Default::default());
-    search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs: 1_000, lessons });
+    search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs: 1_000, lessons, found: Vec::new() });
     let run = |_| {
         let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
         loop {

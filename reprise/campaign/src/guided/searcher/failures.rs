@@ -4,7 +4,7 @@ use super::{Searcher, failure_id};
 use crate::Batch;
 use reprise_driver::runner::{Input, Run, RunError, Runner, SPIN, unrepeated_in_search};
 use reprise_driver::triage::{FailureType, KnownBug, Witness, symptoms};
-use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, Plan};
+use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, IgnoredSymptom, Plan};
 use std::collections::BTreeSet;
 
 impl Searcher {
@@ -113,6 +113,17 @@ impl Searcher {
         batch.tally.totals.guided.failures_ignored += u64::from(left_out.is_empty());
         left_out.into_iter().for_each(|witness| self.record(witness.plan, witness.run, batch));
         Ok(())
+    }
+
+    /// The bugs that already fail the hunt, with how often each has shown. With a base there are none, since
+    /// each failure must then be judged.
+    pub(super) fn found(&self) -> Vec<(IgnoredSymptom, u64)> {
+        let shared = self.shared();
+        let bugs = shared.failures.iter().filter(|(bug, _)| self.goal.looks_for(bug));
+        let named = |(FailureType { property, symptom, .. }, count): (&FailureType, &u64)| {
+            (IgnoredSymptom { property: property.clone(), symptom: symptom.clone() }, *count)
+        };
+        bugs.filter(|_| self.goal.base.is_none()).map(named).collect()
     }
 
     /// Whether each such failure needs a receipt from a base, and so must be on record.

@@ -10,7 +10,7 @@ use crate::{Batch, Gaps, Goal, GuidedTotals, Mode, Profile, Yield};
 use fastrand::Rng;
 use reprise_driver::runner::{BuildId, RunError, Runner, SearchProcess, StepEnd, StepResult};
 use reprise_driver::triage::FailureType;
-use reprise_plan::{Catalog, Plan, SearchStep, Seed, Span};
+use reprise_plan::{Catalog, News, Plan, SearchStep, Seed, Span};
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
@@ -219,6 +219,7 @@ impl Searcher {
             let mut shared = self.shared.lock().expect("see `shared`");
             (schedule.news(&shared.corpus), schedule.next(&mut shared.corpus, &mut self.rng))
         };
+        let news = News { found: self.found(), ..news };
         let result = request(&source).map(|step| runner.search_step(&mut process, step, news));
         match &result {
             Some(Ok(result)) => self.latest_plan.clone_from(&result.plan),

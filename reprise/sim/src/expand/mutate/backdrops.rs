@@ -30,20 +30,15 @@ impl Mutator<'_> {
         if self.rng.percent(ECHOES_PERCENT) {
             self.add_echoes();
         }
-        if self.tries_slow_threads() {
+        if self.kinds.contains(&FaultKind::ThreadStall) && self.rng.percent(SLOW_THREADS_PERCENT) {
             let last = self.plan.faults.iter().map(|fault| fault.at).max().unwrap_or_default();
             self.add_slow_threads(last + self.reaction_time());
         }
     }
 
-    /// Draws no luck for a system that has no threads.
-    pub(super) fn tries_slow_threads(&mut self) -> bool {
-        self.kinds.contains(&FaultKind::ThreadStall) && self.rng.percent(SLOW_THREADS_PERCENT)
-    }
-
     /// Stalls threads so often that computing takes time beside IO, and a woken thread runs late. Their
     /// work then overlaps as on a busy machine. See journal/pace.md.
-    pub(super) fn add_slow_threads(&mut self, until: Span) {
+    pub fn add_slow_threads(&mut self, until: Span) {
         let rule = &self.rules().faults[&FaultKind::ThreadStall];
         let low = rule.per_million.low.max(rule.per_million.high / 20);
         let per_million = Range { low, ..rule.per_million }.log_uniform(&mut self.rng);

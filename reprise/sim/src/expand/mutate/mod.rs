@@ -94,15 +94,8 @@ impl<'a> Mutator<'a> {
         self.swarm.rules
     }
 
-    /// Fills a new plan with patterns of faults, or only slows its threads.
+    /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
-        if self.tries_slow_threads() {
-            // Other faults would keep a small system down for most of the run.
-            let until = self.reaction_times(100, 250);
-            self.add_slow_threads(until);
-            let earliest = until.saturating_sub(self.reaction_time());
-            return self.close(earliest);
-        }
         // The cluster's first boot happens only once, so some plans aim at it.
         let at = if self.rng.percent(4) { self.reaction_times(0, 40) } else { self.warm_up() };
         let moment = Moment::plain(at, self.any_node());

@@ -65,6 +65,8 @@ specialists! {
     thread_races: [0, 0],
     site_stalls: [0, 0],
     broken_promises: [0, 0],
+    site_kills: [0, 0],
+    slow_threads: [0, 0],
 }
 
 /// Those whose plans are made for the check of service. They have few faults and much load.
