@@ -166,15 +166,21 @@ fn an_ignored_failure_that_cannot_be_compared_with_the_first_build_is_no_pass() 
 /// A common twin of the rare bug would give the very same runs.
 #[test]
 fn an_ignored_bug_that_becomes_far_likelier_is_not_called_introduced() {
-    let workdir = Workdir::new();
-    let hunt = |name, one_in| {
-        let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
-        format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
-    };
-    let id = workdir.json(1, &format!("{} 0..200", hunt("rare", 50)))["findings"][0]["id"].take();
-    let later = workdir.json(1, &format!("{} 0..9 --ignore {}", hunt("common", 1), text(&id)));
-    let listed = &later["findings"][0];
-    assert!(listed["origin"] == "undecided" && listed["set_apart"].is_string(), "{listed:#}");
+    for before in [20, 50] {
+        let workdir = Workdir::new();
+        let hunt = |name, one_in| {
+            let bug = format!("0..10000/{one_in}/fresh_reads/stale/It is old.");
+            format!("hunt {} -j2 --seeds", workdir.plant_after_restart(name, &[&bug]))
+        };
+        let rare = workdir.json(1, &format!("{} 0..200", hunt("rare", before)));
+        let later =
+            format!("{} 0..9 --ignore {}", hunt("common", 1), text(&rare["findings"][0]["id"]));
+        let listed = workdir.json(1, &later)["findings"][0].take();
+        // It is listed for a veto, or for missing a probe that its few failures had in common.
+        let misses_a_probe = text(&listed["set_apart"]).contains("it does not reach");
+        let origin = listed["origin"].as_str();
+        assert_eq!(origin, (!misses_a_probe).then_some("undecided"), "{listed:#}");
+    }
 }
 
 #[test]
@@ -218,7 +224,7 @@ fn a_new_and_common_bug_is_not_taken_for_another_way_to_the_ignored_one() {
     let hunt = plant_a_common_twin(&workdir, &known);
     let both = workdir.json(1, &format!("{hunt} --ignore {}", text(&known["id"])));
     assert!(
-        text(&both["findings"][0]["set_apart"]).contains("it needs no"),
+        text(&both["findings"][0]["set_apart"]).ends_with("it does not reach follower.late_copy"),
         "{:#}",
         both["findings"][0]
     );
@@ -253,7 +259,10 @@ fn a_common_bug_that_was_in_the_findings_own_build_is_not_ignored_with_it() {
 
     workdir.write("bugs.toml", &profile);
     let listed = workdir.json(1, &hunt)["findings"][0].take();
-    assert!(text(&listed["set_apart"]).contains("it needs no"), "{listed:#}");
+    assert!(
+        text(&listed["set_apart"]).ends_with("it does not reach follower.late_copy"),
+        "{listed:#}"
+    );
 }
 
 #[test]

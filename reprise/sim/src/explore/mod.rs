@@ -200,6 +200,10 @@ impl Search {
             events: outcome.events,
             violation: outcome.violation,
             ignored: outcome.ignored.is_some(),
+            ignored_symptoms: (outcome.ignored.into_iter())
+                .map(|first| IgnoredSymptom { property: first.property, symptom: first.symptom })
+                .chain(outcome.also_ignored)
+                .collect(),
             cut_short: outcome.cut_short,
             features: new.iter().map(Seen::id).collect(),
             sightings: sightings::write(&new, &self.catalog),
