@@ -18,6 +18,10 @@ const VARIED_NUMBERS: usize = 4;
 const FIXED_NUMBER_SAMPLES: usize = 8;
 /// So many bytes of a reply must vary before it may be encrypted.
 const NOISE_BYTES_MIN: usize = 12;
+/// A byte that never grew by more from one reply to the next, nor fell, is part of a counter.
+const COUNTER_STEP_MAX: u8 = 16;
+/// What stands for the last word in the names of a binary reply's places.
+const BINARY: &str = "#";
 /// A record of TLS that holds application data begins so.
 const TLS_RECORD: &[u8] = b"\x17\x03\x03";
 
@@ -65,6 +69,7 @@ struct Token {
     kind: Kind,
     /// How much longer the reply is than this number. That stays the same if the number is a length.
     remainder: Option<i64>,
+    byte: Option<u8>,
 }
 
 /// What one place held in the trial.
@@ -75,6 +80,8 @@ struct Place {
     words: Option<BTreeSet<String>>,
     numbers: Option<BTreeSet<String>>,
     remainders: BTreeSet<i64>,
+    /// Whether it is a byte of a counter.
+    rises: bool,
 }
 
 /// How a reply compares with the trial's.
@@ -118,7 +125,7 @@ impl UsualReplies {
         let (mut noise, mut has_fixed_word) = (0, false);
         // The last token's place, if it was a number that varies, and that of a word that is due.
         let (mut list, mut awaited) = (None, None);
-        for (name, token) in self.placed(bytes) {
+        for (index, (name, token)) in self.placed(bytes).into_iter().enumerate() {
             has_fixed_word |= self.fixed_words.contains(&token.text);
             let is_number = !matches!(token.kind, Kind::Word | Kind::End);
             let mut place = awaited.take().or(self.places.get(&name));
@@ -132,7 +139,7 @@ impl UsualReplies {
                 // It is longer than the trial's replies, as when a list has grown.
                 None => token.kind != Kind::Word || self.may_have(&token.text),
             };
-            if !is_usual {
+            if !is_usual && !self.is_in_counter(bytes, index) {
                 return Likeness::Unfamiliar(token.describe());
             } else if place.is_none_or(|place| place.choices(token.kind).is_none()) {
                 noise += token.noise_bytes(is_text(bytes));
@@ -143,14 +150,30 @@ impl UsualReplies {
         if is_noise && may_be_encrypted { Likeness::Unreadable } else { Likeness::Familiar }
     }
 
+    /// Whether a byte of a binary reply is a counter's, or the next of the zeros that pad one.
+    fn is_in_counter(&self, reply: &[u8], index: usize) -> bool {
+        let place = |index: usize| self.places.get(&format!("{BINARY}+{index}"));
+        let rises = |index| place(index).is_some_and(|place| place.rises);
+        let pads = |index| place(index).is_some_and(|place| place.kinds == [Kind::Zero].into());
+        let (before, after) = (index.wrapping_sub(1), index + 1);
+        let is_carry = |(low, high): (usize, usize)| {
+            rises(low) && reply.get(low).is_some_and(|&byte| byte != 0) && pads(index) && pads(high)
+        };
+        let is_byte = !is_text(reply) && index < reply.len();
+        is_byte && (rises(index) || [(before, after), (after, before)].into_iter().any(is_carry))
+    }
+
     fn may_have(&self, word: &str) -> bool {
         self.fixed_words.contains(word) || self.places.values().any(|place| place.words.is_none())
     }
 
     /// A reply's tokens, each with the name of its place.
     fn placed(&self, reply: &[u8]) -> Vec<(String, Token)> {
-        let (mut word, farthest) =
-            if is_text(reply) { (String::new(), DISTANCE_MAX) } else { ("#".into(), usize::MAX) };
+        let (mut word, farthest) = if is_text(reply) {
+            (String::new(), DISTANCE_MAX)
+        } else {
+            (BINARY.into(), usize::MAX)
+        };
         let (mut distance, mut placed) = (0, Vec::new());
         for token in tokens(reply) {
             let place = format!("{word}+{distance}");
@@ -179,7 +202,12 @@ impl Place {
         };
         let numbers = fixed_choice(&texts(false)).filter(is_status);
         let remainders = all().filter_map(|token| token.remainder).filter(|_| numbers.is_some());
+        let steps = runs.iter().flat_map(|run| run.windows(2));
+        let steps =
+            Vec::from_iter(steps.map(|pair| Some(pair[1].byte?.wrapping_sub(pair[0].byte?))));
         Place {
+            rises: steps.iter().all(|step| step.is_some_and(|step| step <= COUNTER_STEP_MAX))
+                && steps.iter().any(|&step| step != Some(0)),
             kinds: all().map(|token| token.kind).collect(),
             words: fixed_choice(&texts(true)),
             remainders: remainders.collect(),
@@ -236,7 +264,7 @@ impl Token {
             _ => Kind::Word,
         };
         let remainder = number.map(|number| (reply_bytes as i64).wrapping_sub(number));
-        Token { text: text.into(), kind, remainder }
+        Token { text: text.into(), kind, remainder, byte: None }
     }
 
     fn of_byte(byte: u8, reply_bytes: usize) -> Token {
@@ -244,6 +272,7 @@ impl Token {
             text: format!("{byte:#04x}"),
             kind: if byte == 0 { Kind::Zero } else { Kind::Number },
             remainder: Some(reply_bytes as i64 - i64::from(byte)),
+            byte: Some(byte),
         }
     }
 
@@ -276,7 +305,7 @@ fn tokens(reply: &[u8]) -> Vec<Token> {
     } else {
         Vec::from_iter(reply.iter().map(|&byte| Token::of_byte(byte, reply.len())))
     };
-    tokens.push(Token { text: String::new(), kind: Kind::End, remainder: None });
+    tokens.push(Token { text: String::new(), kind: Kind::End, remainder: None, byte: None });
     tokens
 }
 
@@ -370,6 +399,19 @@ mod tests {
         assert_eq!(is_familiar(&usual, [0, 0, 0, 200, 7, 7, 1]), [true, true]);
         assert_eq!(is_familiar(&usual, [0, 0, 0, 200, 7, 7, 0]), [false, false]);
         assert_eq!(is_familiar(&usual, [0, 0, 0, 200, 7, 7, 2]), [false, true]);
+    }
+
+    #[test]
+    fn a_binary_counter_may_grow_and_the_status_beside_it_may_not() {
+        for encode in [u64::to_le_bytes, u64::to_be_bytes] {
+            let form = |status: u8, number| [&[status][..], &encode(number)].concat();
+            for step in [1, 7] {
+                let usual = usual(|_, count, _| form(0, u64::from(count) * step));
+                assert_eq!(is_familiar(&usual, form(0, 1234)), [true, true]);
+                assert_eq!(is_familiar(&usual, form(1, 34)), [false, false]);
+                assert_eq!(is_familiar(&usual, form(0, u64::MAX)), [false, false]);
+            }
+        }
     }
 
     #[test]
