@@ -60,8 +60,15 @@ pub fn symptoms_of_base(
     let mut campaigns = state.campaigns()?;
     campaigns.retain(|campaign| campaign.catalog.is_of_same_system(system));
     let (mut symptoms, mut of_other_bases) = (BTreeSet::new(), BTreeSet::new());
-    for StoredFinding { finding, campaign, build_id, .. } in state.latest_findings()? {
-        if campaigns.iter().all(|own| own.id != campaign) {
+    // Every occurrence counts, as on a farm, since a later hunt of another build unlearns nothing.
+    let latest = state.latest_findings()?.into_iter();
+    let histories = latest.map(|stored| state.history(&stored.finding.id));
+    let occurrences = histories.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    let profile = Profile::digest(&goal.profile);
+    for StoredFinding { finding, campaign, build_id, profile: its, .. } in occurrences {
+        // A colleague's gate under another profile must not change what these seeds do.
+        let is_apart = build_id != *base && Profile::digest(&its) != profile;
+        if is_apart || campaigns.iter().all(|own| own.id != campaign) {
             continue;
         }
         let compared_with = finding.attribution.as_ref().and_then(|found| found.base.as_ref());
@@ -78,7 +85,6 @@ pub fn symptoms_of_base(
             shows => symptoms.extend(shows?.then_some(symptom)),
         }
     }
-    let profile = Profile::digest(&goal.profile);
     let earlier = campaigns.into_iter().map(|campaign| campaign.goal).find(|earlier| {
         earlier.base.as_ref() == Some(base)
             && Profile::digest(&earlier.profile) == profile

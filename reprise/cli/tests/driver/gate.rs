@@ -67,6 +67,20 @@ fn an_inherited_bug_has_the_name_that_a_hunt_of_the_base_gave_it_though_its_rech
 }
 
 #[test]
+fn a_rare_symptom_of_the_base_is_still_known_after_a_hunt_of_another_build() {
+    let workdir = Workdir::new();
+    let lot = workdir.lot(900);
+    let rare = format!("{lot}..{}/1/fresh_reads/stale/It is old.", lot + 1);
+    let [base, other, head] = ["base", "other", "head"].map(|name| workdir.plant(name, &[&rare]));
+    for build in [base, other] {
+        workdir.json(1, &format!("hunt {build} --seeds 900..901 --no-shrink -j1"));
+    }
+    workdir.json(0, &format!("hunt {head} --base ./base --seeds 0..1 -j1"));
+    let state = reprise_campaign::State::open(&workdir.path(".reprise")).unwrap();
+    assert_eq!(state.campaign("hunt-3".parse().unwrap()).unwrap().goal.gate.symptoms.len(), 1);
+}
+
+#[test]
 fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
     let twin = OLD.replace("0..5000", "9000..10000");
     for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {
