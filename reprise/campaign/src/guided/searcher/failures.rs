@@ -3,9 +3,8 @@
 use super::{Searcher, failure_id};
 use crate::Batch;
 use reprise_driver::runner::{Input, Run, RunError, Runner, SPIN, unrepeated_in_search};
-use reprise_driver::triage::{FailureType, KnownBug, Witness, symptoms};
+use reprise_driver::triage::{FailureType, KnownBug, Witness};
 use reprise_plan::{Actor, Failure, FailureKind, HandlerInfo, IgnoredSymptom, Plan};
-use std::collections::BTreeSet;
 
 impl Searcher {
     /// A plan that killed its process may have a shortened calm, in which variations of it could
