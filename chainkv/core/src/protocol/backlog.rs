@@ -30,6 +30,8 @@ pub(super) struct Submissions {
     logged: VecDeque<(u64, Instant)>,
     /// How long the last such entry took to be applied.
     last_took: Span,
+    /// How much of that the acknowledgements spend on their way up the chain after the tail's answer has arrived.
+    pub(super) after_answer: Span,
     /// How many may be unapplied: one more for each that was applied since one outlasted the timeout.
     proven: Option<u64>,
 }
@@ -89,7 +91,7 @@ impl Submissions {
         let is_awaited = |queued: &Submission| now < queued.deadline + TICK;
         self.waiting.retain(|it| is_awaited(it) || (it.is_urgent && now < it.deadline + NEXT_TRY));
         let oldest = self.logged.front().map_or(Span::ZERO, |&(_, at)| now.since(at));
-        let took = oldest.max(self.last_took);
+        let took = oldest.max(self.last_took).saturating_sub(self.after_answer);
         // A timeout frees a lane however slow the chain is, so requests that are bound to be too
         // late could fill the log. One from each gateway is enough to learn when the chain recovers.
         let is_wary = self.is_wary(store, start, took);

@@ -74,7 +74,7 @@ impl Protocol {
     /// Pings come ever more rarely while all answer though a request has `waited`, or while too few do.
     fn ping(&mut self, io: &mut Io<'_>, waited: Span, now: Instant) {
         let longest =
-            if self.health.races_links(now) { self.health.trial_period } else { TICK * 2 };
+            if self.health.races_links(now) { self.health.trial_period() } else { TICK * 2 };
         let lookout = &mut self.health.lookout;
         let (number, began) = lookout.open_heat(now);
         let shortest = Span::millis(self.settings.slow_ms);

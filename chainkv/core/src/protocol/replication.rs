@@ -303,6 +303,9 @@ impl Protocol {
         let Some(head) = self.membership.as_mut().filter(|it| it.upstream.is_none()) else {
             return;
         };
+        // An answer takes one hop from the tail, and an acknowledgement one for each other member.
+        head.submissions.after_answer =
+            self.health.round_trip / 2 * (head.chain.members.len() as u64 - 2);
         let peers = &self.health.peers;
         let copiers = peers.reachable(now).filter(|(_, it)| it.slow.is_none() && it.copy_rate > 0);
         head.pace.tick(copiers.map(|(node, it)| Copier {

@@ -60,3 +60,24 @@ fn the_chain_stays_if_no_three_nodes_are_nearer_to_each_other() {
         assert_eq!(lab.field(0, "promised"), promised, "with seed {seed}");
     }
 }
+
+/// A write is answered after six hops, and acknowledged to the head eight hops after it was logged.
+#[test]
+fn writes_that_are_answered_in_time_are_not_held_back_for_their_late_acknowledgements() {
+    let mut lab = Lab::new(1);
+    lab.settings.request_timeout_ms = 2_000;
+    lab.start(&ALL);
+    lab.recover(&ALL);
+    let [_, gateway, ..] = lab.order_of_chain();
+    lab.set(gateway, "key", "first");
+    lab.delay(|_, _| Span::millis(260));
+    lab.wait(Span::secs(3));
+    let write = |_| {
+        lab.wait(Span::millis(700));
+        lab.send(gateway, "SET key value")
+    };
+    let conns = Vec::from_iter((0..20).map(write));
+    lab.wait(Span::secs(3));
+    let failures = conns.into_iter().filter(|&conn| lab.reply(conn).is_none_or(|it| it != "+OK"));
+    assert_eq!(failures.count(), 0);
+}

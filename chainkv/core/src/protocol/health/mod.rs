@@ -120,8 +120,8 @@ pub(super) struct Health {
     pub(super) tries_links: bool,
     /// How long a client's request may take before the members are pinged.
     pub(super) patience: Span,
-    /// How often links are tried during a race.
-    pub(super) trial_period: Span,
+    /// The usual one, apart from load.
+    pub(super) round_trip: Span,
     /// When this node last saw its chain's own work stand still, and whether any node has lately.
     late_at: Option<Instant>,
     pub(super) is_chain_late: bool,
@@ -182,7 +182,7 @@ impl Health {
             late_work_at: None,
             tries_links: false,
             patience: Span::millis(settings.slow_ms),
-            trial_period: TICK,
+            round_trip: Span::ZERO,
             late_at: None,
             is_chain_late: false,
             has_stopped: false,

@@ -39,8 +39,12 @@ impl Health {
         let round_trip = millis(race.usual(|delays| delays.round_trip_ms));
         let usual_write = millis(race.usual(|delays| delays.sync_ms)) + round_trip * 3;
         self.patience = Span::millis(self.settings.slow_ms) + usual_write;
-        // A ping that is held up holds up what follows it, so a slow network gets one at a time.
-        self.trial_period = (round_trip * 2).clamp(TRIAL_PERIOD, TICK * 4);
+        self.round_trip = round_trip;
+    }
+
+    /// A ping that is held up holds up what follows it, so a slow network gets one at a time.
+    pub(in crate::protocol) fn trial_period(&self) -> Span {
+        (self.round_trip * 2).clamp(TRIAL_PERIOD, TICK * 4)
     }
 
     /// On a slow processor, more probes and heartbeats would only time the queue of events, and lengthen it.
