@@ -11,9 +11,7 @@ mod mutate;
 mod schedule;
 
 pub(crate) use actions::later_call;
-pub(crate) use mutate::{
-    Moment, Mutator, READ_BACK_KEYS_MAX, Stepper, first_event, is_event, reaction_time,
-};
+pub(crate) use mutate::{Moment, Mutator, READ_BACK_KEYS_MAX, Stepper, is_event, reaction_time};
 
 use crate::digest::hash_bytes;
 use crate::luck::{Purpose, mix};

@@ -293,28 +293,3 @@ fn no_lesson_makes_a_search_crash_or_propose_an_invalid_plan() {
         runs_of(1, lessons, 60);
     }
 }
-
-#[test]
-fn sequels_outlast_the_plans_that_they_are_made_of() {
-    let faults = "['crash', 'partition', 'pause']";
-    let longest =
-        |specialist| search_by(specialist, faults).take(200).map(|(plan, _)| plan.calm_at);
-    let total = |specialist| longest(specialist).map(|calm_at| calm_at.as_micros()).sum::<u64>();
-    assert!(total("sequels") > total("random") * 3 / 2);
-}
-
-#[test]
-fn twists_slow_two_nodes_in_different_ways_beside_other_faults() {
-    let has_both = |(plan, _): &(Plan, bool)| {
-        let on_one_node =
-            |fault: &&Fault| matches!(&fault.target, Target::Nodes(one) if one.len() == 1);
-        let long = plan.faults.iter().filter(on_one_node).filter(|fault| fault.lasts >= ms(500));
-        let slow =
-            long.filter(|fault| matches!(fault.action, Action::JobStall | Action::CpuSlow { .. }));
-        let slow = Vec::from_iter(slow);
-        matches!(slow[..], [one, other] if one.target != other.target && one.action != other.action)
-    };
-    let faults = "['crash', 'partition', 'job_stall', 'cpu_slow']";
-    let count = |specialist| search_by(specialist, faults).take(300).filter(has_both).count();
-    assert!(count("twists") > count("random"), "{} and {}", count("twists"), count("random"));
-}

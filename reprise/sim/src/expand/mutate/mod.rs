@@ -244,9 +244,3 @@ impl<'a> Expansion<'a> {
 pub(crate) fn is_event(fault: &Fault) -> bool {
     !matches!(fault.action, Action::Buggify { .. } | Action::Echo { .. } | Action::SaveDisk(_))
 }
-
-/// When a plan's first fault comes that is no condition of the whole run, or else its calm.
-pub(crate) fn first_event(plan: &Plan) -> Span {
-    let events = plan.faults.iter().filter(|fault| is_event(fault) && fault.at > Span::ZERO);
-    events.map(|fault| fault.at).fold(plan.calm_at, Span::min)
-}

@@ -15,7 +15,6 @@
 
 use super::cues::Cue;
 use super::feature_map::{Entry, FeatureMap};
-use super::repair::repair;
 use crate::Rng;
 use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
@@ -59,8 +58,6 @@ specialists! {
     comebacks: [8, 0],
     client_shapes: [12, 0],
     seeds: [2, 20],
-    sequels: [45, 0],
-    twists: [45, 0],
     // These are for executables, whose profile gives them shares.
     thread_races: [0, 0],
     site_stalls: [0, 0],
@@ -88,18 +85,6 @@ pub(super) const FOLLOWING_LEADS: [Propose; 5] = [
     lost_writes::propose,
     reflexes::once_more,
     reflexes::on_more_nodes,
-];
-
-/// Those whose plans others build on, each as often as it is listed.
-const MAKING_WHOLE_PLANS: [&str; 8] = [
-    "regroupings",
-    "regroupings",
-    "held_steps",
-    "held_steps",
-    "cycles",
-    "cycles",
-    "operators",
-    "random",
 ];
 
 pub(crate) struct Specialist {
@@ -168,22 +153,6 @@ impl<'a> Context<'a> {
 
     pub fn mutate_plan(&mut self, parent: &Plan) -> Mutator<'a> {
         Mutator::new(self.rules.of(parent), self.catalog, Seed(self.rng.next_u64()), Some(parent))
-    }
-
-    /// A plan from another specialist, for this one to build on. It is a random one if the profile has
-    /// turned that specialist off.
-    pub fn whole_plan(&mut self) -> Option<Plan> {
-        let name = *self.rng.pick(&MAKING_WHOLE_PLANS)?;
-        let is_on = self.rules.guided.shares.get(name) != Some(&0);
-        let maker = SPECIALISTS.iter().find(|maker| maker.name == name && is_on);
-        maker.and_then(|maker| (maker.propose)(self)).or_else(|| random::propose(self))
-    }
-
-    /// Cuts a plan that was pieced together down to what the profile allows.
-    pub fn within_profile(&self, mut plan: Plan) -> Option<Plan> {
-        plan.faults.sort_by_key(|fault| fault.at);
-        plan.workload.bursts.sort_by_key(|burst| burst.at);
-        repair(&mut plan, self.rules, self.catalog).ok().map(|_| plan)
     }
 
     /// A kind of message, if a plan can name it.
