@@ -99,6 +99,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Declaring the store's open bugs](declaring-the-stores-bugs.md)
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Precedents and abstract states](precedents-and-states.md)
+- [Sequels and twists](sequels-and-twists.md), and other ways to make a plan
 - [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)

@@ -82,3 +82,23 @@ Neither variant of states gained, so neither was kept. **States are the weakest 
 
 **Fitting a precedent to the profile loses much of its worth.** It raises light load and adds settings, and it cuts sharp load, buggify's chances and a spare's sleep. Which of those matters was not measured.
 Unfitted precedents are not used, since a failure that needs more than the profile allows would be a false alarm. The next thing to try is to fit them only from above, as `verify` does.
+
+
+## Which part of fitting loses the bugs
+Each bug's own plan was fitted, and run under eight lucks with its bug. Of the 35, 26 fail under some luck as they are. Then one part of the plan at a time was spared.
+
+| Fitting | Plans that still fail | Those that it brings back |
+|---|--:|---|
+| As it was | 15 | |
+| Only from above, as `verify` does | 17 | |
+| That, with its own settings | 20 | A plan that names no size got the smallest that a short run may have. |
+| That, with its own load | 21 | A burst that was too long was dropped whole, and so was a steady rate above the profile's. |
+| That, with its own faults | 20 | Two spares sleep for longer than the profile allows. |
+| Not at all | 25 | |
+
+So it is mostly the load, and fitting from above is no cure. Fitting now turns such load into as many operations in bursts that the profile allows, and gives a missing setting the top of its range.
+On the 17 tuning bugs, nine plans then still fail, against seven before and eleven unfitted. That was not measured in a hunt, nor on the hard set.
+
+## States are gone
+In 30 more trials of 220 core-seconds, `rare_states` took 7 to 8% of the time where it was on, and made 1% of the tuning set's finds and 4% of the hard set's.
+The hard set cost 265 with it and 257 without. The tuning set cost 53 and 72, in only six and three trials. It was deleted with its facts. It is in acd7d06a.
