@@ -154,7 +154,7 @@ impl UsualReplies {
     fn is_in_counter(&self, reply: &[u8], index: usize) -> bool {
         let place = |index: usize| self.places.get(&format!("{BINARY}+{index}"));
         let rises = |index| place(index).is_some_and(|place| place.rises);
-        let pads = |index| place(index).is_some_and(|place| place.kinds == [Kind::Zero].into());
+        let pads = |index| place(index).is_some_and(Place::is_only_zero);
         let (before, after) = (index.wrapping_sub(1), index + 1);
         let is_carry = |(low, high): (usize, usize)| {
             rises(low) && reply.get(low).is_some_and(|&byte| byte != 0) && pads(index) && pads(high)
@@ -217,6 +217,11 @@ impl Place {
 
     fn is_only_an_end(&self) -> bool {
         self.kinds.iter().all(|&kind| kind == Kind::End)
+    }
+
+    /// A sample that was read in part may have ended there too.
+    fn is_only_zero(&self) -> bool {
+        self.kinds.contains(&Kind::Zero) && !self.kinds.contains(&Kind::Number)
     }
 
     fn is_only_fixed_words(&self) -> bool {
