@@ -33,3 +33,6 @@ Fourteen general ways to make a plan had about equal shares, in nine trials of 2
 **None stands out from the noise, and none beats the specialists that were tuned on these bugs.** The twists together find 0.10 a second against 0.12, and as many late bugs.
 The two specialists were chosen before this trial, for the kinds of bug above, and have the share that `rare_states` had. No planted bug yet shows that they reach what others cannot.
 They are off for executables, where they were not measured. Nothing was done for long uptimes.
+
+## They were taken out
+With them, a test's hunt missed a bug of leases within 5,000 runs that it had found before, and `twists` crashed as it made some plans. Since no trial showed a gain, they were removed and not repaired. Their code is in 0eccbc62, and the held-out trials of [sharing features](sharing-features.md) still had them.
