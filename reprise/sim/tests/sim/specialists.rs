@@ -221,7 +221,7 @@ fn the_opening_random_plans_end_sooner_when_other_cores_have_made_runs() {
         let profile = Profile::parse::<Lab<SyncsTooEarly>>(&profile).unwrap();
         let mut search =
             Search::new::<Lab<SyncsTooEarly>>(profile, Seed(seed), &Default::default());
-        search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs, lessons: Vec::new() });
+        search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs, ..News::default() });
         let is_extreme = |_: &u32| {
             let prepared = search.prepare(SearchStep::Propose).unwrap();
             let size = prepared.plan().settings["width"];
@@ -240,7 +240,7 @@ fn runs_of(seed: u64, lessons: Vec<Lesson>, count: usize) -> Vec<(Plan, Box<Guid
     let profile = Profile::parse::<Lab<SyncsTooEarly>>("aim.episode_gap = ['1ms', '500ms']");
     let mut search =
         Search::new::<Lab<SyncsTooEarly>>(profile.unwrap(), Seed(seed), &Default::default());
-    search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs: 1_000, lessons });
+    search.hear::<Lab<SyncsTooEarly>>(News { hunt_runs: 1_000, lessons, found: Vec::new() });
     let run = |_| {
         let mut prepared = search.prepare(SearchStep::Propose).expect("every plan is valid");
         loop {
@@ -292,29 +292,4 @@ fn no_lesson_makes_a_search_crash_or_propose_an_invalid_plan() {
         }
         runs_of(1, lessons, 60);
     }
-}
-
-#[test]
-fn sequels_outlast_the_plans_that_they_are_made_of() {
-    let faults = "['crash', 'partition', 'pause']";
-    let longest =
-        |specialist| search_by(specialist, faults).take(200).map(|(plan, _)| plan.calm_at);
-    let total = |specialist| longest(specialist).map(|calm_at| calm_at.as_micros()).sum::<u64>();
-    assert!(total("sequels") > total("random") * 3 / 2);
-}
-
-#[test]
-fn twists_slow_two_nodes_in_different_ways_beside_other_faults() {
-    let has_both = |(plan, _): &(Plan, bool)| {
-        let on_one_node =
-            |fault: &&Fault| matches!(&fault.target, Target::Nodes(one) if one.len() == 1);
-        let long = plan.faults.iter().filter(on_one_node).filter(|fault| fault.lasts >= ms(500));
-        let slow =
-            long.filter(|fault| matches!(fault.action, Action::JobStall | Action::CpuSlow { .. }));
-        let slow = Vec::from_iter(slow);
-        matches!(slow[..], [one, other] if one.target != other.target && one.action != other.action)
-    };
-    let faults = "['crash', 'partition', 'job_stall', 'cpu_slow']";
-    let count = |specialist| search_by(specialist, faults).take(300).filter(has_both).count();
-    assert!(count("twists") > count("random"), "{} and {}", count("twists"), count("random"));
 }

@@ -112,6 +112,17 @@ impl Searcher {
         Ok(())
     }
 
+    /// The bugs that already fail the hunt, with how often each has shown. With a base there are none, since
+    /// each failure must then be judged.
+    pub(super) fn found(&self) -> Vec<(IgnoredSymptom, u64)> {
+        let shared = self.shared();
+        let bugs = shared.failures.iter().filter(|(bug, _)| self.goal.looks_for(bug));
+        let named = |(FailureType { property, symptom, .. }, count): (&FailureType, &u64)| {
+            (IgnoredSymptom { property: property.clone(), symptom: symptom.clone() }, *count)
+        };
+        bugs.filter(|_| self.goal.base.is_none()).map(named).collect()
+    }
+
     /// Whether each such failure needs a receipt from a base, and so must be on record.
     fn is_compared(&self, failure_type: &FailureType) -> bool {
         self.goal.base.is_some() && !self.goal.profile_ignores(failure_type)

@@ -94,15 +94,8 @@ impl<'a> Mutator<'a> {
         self.swarm.rules
     }
 
-    /// Fills a new plan with patterns of faults, or only slows its threads.
+    /// Fills a new plan with patterns of faults.
     pub fn fresh(mut self) -> Plan {
-        if self.tries_slow_threads() {
-            // Other faults would keep a small system down for most of the run.
-            let until = self.reaction_times(100, 250);
-            self.add_slow_threads(until);
-            let earliest = until.saturating_sub(self.reaction_time());
-            return self.close(earliest);
-        }
         // The cluster's first boot happens only once, so some plans aim at it.
         let at = if self.rng.percent(4) { self.reaction_times(0, 40) } else { self.warm_up() };
         let moment = Moment::plain(at, self.any_node());
@@ -250,10 +243,4 @@ impl<'a> Expansion<'a> {
 /// none of them is an event in the run.
 pub(crate) fn is_event(fault: &Fault) -> bool {
     !matches!(fault.action, Action::Buggify { .. } | Action::Echo { .. } | Action::SaveDisk(_))
-}
-
-/// When a plan's first fault comes that is no condition of the whole run, or else its calm.
-pub(crate) fn first_event(plan: &Plan) -> Span {
-    let events = plan.faults.iter().filter(|fault| is_event(fault) && fault.at > Span::ZERO);
-    events.map(|fault| fault.at).fold(plan.calm_at, Span::min)
 }
