@@ -32,8 +32,9 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
 - [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), and [stories in files](stories-in-files.md)
-- [Explaining what the servers did](explaining-executables.md)
+- [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
+- [The first core-seconds of a hunt of executables](the-first-core-seconds.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
@@ -68,6 +69,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Cheaper short runs, and what a reference seed costs now](cheaper-short-runs.md)
 - [What a hunt of executables costs](cost-of-executables.md)
 - [Fewer restarts of a run](fewer-restarts.md)
+- [Small savings in a run](small-savings-in-a-run.md)
+- [Compiling less before the first hunt](a-quick-start.md)
 
 ## Hunting
 
@@ -84,6 +87,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 - [Judging a change against its base](gate.md)
 - [Receipts: why a failing run does not count](receipts.md)
+- [Learning a base's bugs once](learning-a-base-once.md)
 - [The build of a commit](the-build-of-a-commit.md), which stands for it as a base
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)

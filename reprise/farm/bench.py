@@ -5,10 +5,11 @@
     bench.py crowd BUILD            has many users hunt at once, each with a build of their own
     bench.py follow BUILD           follows a branch, and watches for idle cores
 
-The arguments are builds' files, as `reprise build` prints them. See docs/results.md.
+The arguments are builds' files, as `reprise build` prints them. All but `idle` need a machine with no other load.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import resource
@@ -18,7 +19,9 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 from typing import Any, Self
 
@@ -117,24 +120,32 @@ def gates(farm: Farm, options: argparse.Namespace) -> None:
         began, before = time.time(), own_cpu()
         source = ["--branch", f"change-{number}", "--commit", f"{number + 2:040}", "--parent", MAIN]
         gate = ["hunt", "--build", change, "--base", main, "--budget", options.budget, "--jobs", 2]
-        answer = farm.run("ci", *gate, *source, state=f"runner-{number}")
+        stages: dict[str, float] = {}
+        with ThreadPoolExecutor() as threads:
+            hunt = threads.submit(farm.run, "ci", *gate, *source, state=f"runner-{number}")
+            while not wait([hunt], timeout=0.5).done:
+                for status in farm.get("campaigns"):
+                    if (status.get("source") or {}).get("branch") == source[1]:
+                        stages.setdefault(str(status.get("gate")), round(time.time() - began, 1))
+        answer = hunt.result()
         findings = answer.get("findings", [])
         inherited = {finding["id"] for finding in findings if finding["origin"] == "inherited"}
         show(
-            change=change.name[:24],
+            change=change.name[:12],
             exit=answer["exit"],
             seconds=time.time() - began,
+            stages=stages,
             runner_cpu=own_cpu() - before,
             cost_over_budget=answer.get("cpu_seconds", 0) / options.budget,
             new_names=len(inherited - names),
-            origins=sorted(str(finding["origin"]) for finding in findings),
+            origins=Counter(str(finding["origin"]) for finding in findings),
             error=answer.get("error"),
         )
         names |= inherited
 
 
 def crowd(farm: Farm, options: argparse.Namespace) -> None:
-    """Useful work is the CPU time of runs. A campaign starves while that does not grow."""
+    """Useful work is the CPU time of runs, over the cores' time. A campaign starves while that does not grow."""
     users = [f"user-{number}" for number in range(options.users * farm.cores)]
     tokens = threading.Semaphore(4)
 
@@ -154,13 +165,14 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
             act(thread)
     began, first, starved = time.time(), {status["id"]: status for status in farm.get("campaigns")}, 0.0
     last = {name: (began, status) for name, status in first.items()}
-    while time.time() - began < options.seconds:
-        time.sleep(0.5)
-        for status in farm.get("campaigns"):
-            since, known = last.get(status["id"], (0.0, {}))
-            if known and not known["ending"]:
-                starved = max(starved, time.time() - since)
-                last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
+    with Usage(farm) as usage:
+        while time.time() - began < options.seconds:
+            time.sleep(0.5)
+            for status in farm.get("campaigns"):
+                since, known = last.get(status["id"], (0.0, {}))
+                if known and not known["ending"]:
+                    starved = max(starved, time.time() - since)
+                    last[status["id"]] = (since, known) if known["cpu"] == status["cpu"] else (time.time(), status)
     offered = farm.cores * (time.time() - began)
 
     def gained(of: Callable[[Json], float]) -> float:
@@ -169,6 +181,7 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
     show(
         users=len(users),
         useful=gained(lambda status: seconds(status["cpu"])) / offered,
+        idle=usage.idle,
         starved_seconds=starved,
         short_runs_a_core_second=gained(lambda status: status["guided_runs"]) / offered,
         seeds_a_core_second=gained(lambda status: status["seeds_checked"]) / offered,
@@ -177,45 +190,57 @@ def crowd(farm: Farm, options: argparse.Namespace) -> None:
 
 
 def follow(farm: Farm, options: argparse.Namespace) -> None:
-    """A core is idle while the kernel charges it to no process of the workers'."""
     farm.follow(options.builds[0], *options.more)
-    workers = farm.worker_processes
-    time.sleep(10)
-    began, before, recorded = time.time(), cpu_of(workers), recorded_cpu(farm)
-    time.sleep(options.seconds)
-    offered, hunts = farm.cores * (time.time() - began), farm.get("campaigns")
-    show(
-        idle=1 - (cpu_of(workers) - before) / offered,
-        useful=(recorded_cpu(farm) - recorded) / offered,
-        failures_recorded=sum(status["seeds_failed"] for status in hunts),
-        endings=[status["ending"] for status in hunts],
-    )
+    for _ in range(0, int(options.seconds), 30):
+        with Usage(farm) as usage:
+            time.sleep(30)
+        (hunt, *_) = farm.get("campaigns")
+        show(idle=usage.idle, **{name: hunt[name] for name in ("leases", "shrinking", "seeds_checked", "seeds_failed")})
+
+
+class Usage:
+    """A core is idle while its worker has no thread that runs or waits for a processor.
+
+    So other load on the machine does not count as idleness."""
+
+    def __init__(self, farm: Farm) -> None:
+        self.farm = farm
+        self.samples: list[float] = []
+        self.is_over = threading.Event()
+        self.sampler = threading.Thread(target=self.sample)
+        self.idle = 0.0
+
+    def __enter__(self) -> Self:
+        self.sampler.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.is_over.set()
+        self.sampler.join()
+        self.idle = sum(self.samples) / len(self.samples)
+
+    def sample(self) -> None:
+        cores = self.farm.cores // self.farm.workers
+        while not self.is_over.wait(0.05):
+            for worker in self.farm.worker_processes:
+                # A busy core's processes take turns, and the one that runs may be missed.
+                busy = max(sum(fields[0] == "R" for fields in stats_of(worker, "task/*/stat")) for _ in range(3))
+                self.samples.append(max(0, 1 - busy / cores))
+
+
+def stats_of(process: int, pattern: str) -> Iterator[list[str]]:
+    """The fields of these `stat` files, for a process and its descendants."""
+    folder = Path(f"/proc/{process}")
+    with contextlib.suppress(OSError):
+        yield from (path.read_text().rsplit(") ", 1)[1].split() for path in folder.glob(pattern))
+        for children in folder.glob("task/*/children"):
+            for child in children.read_text().split():
+                yield from stats_of(int(child), pattern)
 
 
 def own_cpu() -> float:
     """That of the commands which have ended."""
     return sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
-
-
-def recorded_cpu(farm: Farm) -> float:
-    return sum(seconds(interval["cpu"]) for interval in farm.get("overview")["throughput"])
-
-
-def cpu_of(processes: list[int]) -> float:
-    """With that of their descendants, living or dead."""
-    total = 0.0
-    for process in processes:
-        try:
-            fields = Path(f"/proc/{process}/stat").read_text().rsplit(") ", 1)[1].split()
-            children = [
-                int(child)
-                for task in Path(f"/proc/{process}/task").iterdir()
-                for child in (task / "children").read_text().split()
-            ]
-        except OSError:
-            continue
-        total += sum(map(int, fields[11:15])) / os.sysconf("SC_CLK_TCK") + cpu_of(children)
-    return total
 
 
 def main() -> None:

@@ -5,6 +5,7 @@ use crate::driver::{self, Driver};
 use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::Mutex;
 
 const ON_BASE: [&str; 3] =
@@ -27,7 +28,7 @@ const PLANTED: [&str; 14] = [
     "lease-wait-by-applied-chain",
 ];
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Args {
     #[command(flatten)]
     driver: driver::Choice,
@@ -43,6 +44,13 @@ pub struct Args {
     /// How many changes to build and judge side by side
     #[arg(long, default_value_t = 1)]
     at_once: usize,
+    /// Judge so many harmless edits first, one after another in one state directory, and begin each other
+    /// change with a copy of that. So a team's gates begin, once a few have learnt the base's bugs
+    #[arg(long, default_value_t = 0)]
+    learning: usize,
+    /// Whether these are the options of one of those
+    #[arg(skip)]
+    is_learning: bool,
     /// Where to keep the builds, and a state directory for each change
     #[arg(long, default_value = "target/gate")]
     out: PathBuf,
@@ -58,24 +66,25 @@ pub fn run(args: &Args) -> Result<()> {
     changes.extend(PLANTED.map(|name| format!("zoo/{name}.patch").into()));
     let base = build(&driver, args, None)?;
     changes.retain(|patch| args.only.is_empty() || args.only.contains(&name_of(patch)));
-    let waiting = Mutex::new(changes.iter());
+    let (first, others) = changes.split_at(args.learning.min(changes.len()));
+    let (mut wrong, mut learnt) = (Vec::new(), None);
+    let alone = Args { jobs: args.jobs * args.at_once as u32, is_learning: true, ..args.clone() };
+    for patch in first {
+        wrong.extend(judge(&driver, &alone, &base, patch, learnt.as_deref())?);
+        learnt = Some(args.out.join(name_of(patch)));
+    }
+    let waiting = Mutex::new(others.iter());
     let next = || waiting.lock().expect("nothing panics while holding the list").next();
-    let judge_in_turn = || -> Result<Vec<String>> {
-        let mut wrong = Vec::new();
-        while let Some(patch) = next() {
-            let hunt = judge(&driver, args, &base, patch)?;
-            println!("{}: {}", name_of(patch), outcome(&hunt)?);
-            let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
-            wrong.extend((hunt["verdict"] != right).then(|| name_of(patch)));
-        }
-        Ok(wrong)
+    let judge_in_turn = || -> Result<Vec<Option<String>>> {
+        let judged = |patch: &PathBuf| judge(&driver, args, &base, patch, learnt.as_deref());
+        std::iter::from_fn(next).map(judged).collect()
     };
-    let wrong = std::thread::scope(|scope| {
+    let judged = std::thread::scope(|scope| {
         let threads = Vec::from_iter((0..args.at_once).map(|_| scope.spawn(judge_in_turn)));
         let ended = threads.into_iter().map(|thread| thread.join().expect("it does not panic"));
         ended.collect::<Result<Vec<_>>>()
-    })?
-    .concat();
+    })?;
+    wrong.extend(judged.into_iter().flatten().flatten());
     ensure!(wrong.is_empty(), "blamed or missed: {}", wrong.join(", "));
     Ok(())
 }
@@ -84,24 +93,39 @@ fn name_of(patch: &Path) -> String {
     patch.file_stem().unwrap_or_default().display().to_string()
 }
 
-/// The hunt of one change, which is also kept in its state directory as `hunt.json`.
-fn judge(driver: &Driver, args: &Args, base: &str, patch: &Path) -> Result<Value> {
+/// Hunts one change, with a copy of the state directory `learnt`, and gives its name if the verdict is wrong.
+/// The answer is kept in the change's own state directory, as `hunt.json`.
+fn judge(
+    driver: &Driver,
+    args: &Args,
+    base: &str,
+    patch: &Path,
+    learnt: Option<&Path>,
+) -> Result<Option<String>> {
     let head = build(driver, args, Some(patch))?;
     let state = args.out.join(name_of(patch));
     if state.exists() {
         std::fs::remove_dir_all(&state)?;
     }
-    let hunt = driver.hunt(&[
+    if let Some(learnt) = learnt {
+        let copied = Command::new("cp").arg("-a").args([learnt, &state]).status()?;
+        ensure!(copied.success(), "cannot copy {}", learnt.display());
+    }
+    let mut words = vec![
         "hunt".into(),
-        "--first".into(),
         format!("--base={base}"),
         format!("--build={head}"),
         format!("--state={}", state.display()),
         format!("--budget={}", args.budget),
         format!("--jobs={}", args.jobs),
-    ])?;
+    ];
+    // A gate that others learn from must judge every symptom.
+    words.extend((!args.is_learning).then(|| "--first".into()));
+    let hunt = driver.hunt(&words)?;
     std::fs::write(state.join("hunt.json"), hunt.to_string())?;
-    Ok(hunt)
+    println!("{}: {}", name_of(patch), outcome(&hunt)?);
+    let right = if patch.starts_with("zoo/harmless") { "passed" } else { "failed" };
+    Ok((hunt["verdict"] != right).then(|| name_of(patch)))
 }
 
 /// The path of the base's build, or of that with a change.
@@ -118,11 +142,11 @@ fn outcome(hunt: &Value) -> Result<String> {
     let [introduced, undecided, inherited] = ["introduced", "undecided", "inherited"]
         .map(|origin| Vec::from_iter(findings.iter().filter(|it| it["origin"] == origin)));
     let is_alike = |new: &&Value| inherited.iter().any(|old| old["symptom"] == new["symptom"]);
-    let [all, shrinking, comparing] = ["cpu_seconds", "shrink_cpu_seconds", "recheck_cpu_seconds"]
+    let [all, runs, comparing] = ["cpu_seconds", "guided_runs", "recheck_cpu_seconds"]
         .map(|field| hunt[field].as_f64().unwrap_or_default());
     Ok(format!(
         "{}; {} introduced ({} with an inherited symptom), {} undecided, {} inherited; {all:.0} \
-         core-seconds, {shrinking:.0} shrinking and {comparing:.0} comparing",
+         core-seconds, {comparing:.0} of them comparing, and {runs} short runs",
         hunt["verdict"].as_str().unwrap_or_default(),
         introduced.len(),
         introduced.iter().copied().filter(is_alike).count(),

@@ -71,6 +71,8 @@ pub struct News {
     pub hunt_runs: u32,
     /// Some that it has not been told yet.
     pub lessons: Vec<Lesson>,
+    /// The failures that the hunt has had and that a run may go past, each with how often.
+    pub found: Vec<(crate::IgnoredSymptom, u64)>,
 }
 
 /// What a short run showed.
@@ -84,6 +86,9 @@ pub struct GuidedRun {
     pub violation: Option<Violation>,
     /// Whether it met a violation that its plan says to ignore.
     pub ignored: bool,
+    /// The symptoms of those violations. A build of an earlier version does not say.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ignored_symptoms: Vec<crate::IgnoredSymptom>,
     /// See [`Outcome::cut_short`](crate::Outcome::cut_short).
     #[serde(default)]
     pub cut_short: bool,

@@ -1,15 +1,20 @@
-//! What a declaration or `--ignore` is worth in a comparison with a base.
+//! What is known of a base's bugs before a comparison: from earlier hunts, declarations and `--ignore`.
 //!
-//! The bug's own plan decides. If that shows it on the base, it is an old bug, and hides no look-alike from
-//! the comparison. If it shows it only on the change, the user has knowingly accepted a new bug.
+//! Nothing is taken on trust. The bug's own plan decides. If that shows it on the base, it is an old bug, and
+//! hides no look-alike from the comparison. If it shows it only on the change, the user has knowingly accepted
+//! a new bug.
 
+use crate::ignored::standing;
 use crate::show::note;
 use anyhow::Result;
 use reprise_campaign::{Goal, IgnoredFinding, Profile, State, StoredFinding};
-use reprise_driver::runner::{BuildId, Run};
-use reprise_driver::triage::{Change, FailureType, FindingId, Known, Receipt, reproduce};
-use reprise_plan::{DeclaredBug, Plan};
+use reprise_driver::runner::{Build, BuildId, Run};
+use reprise_driver::triage::{
+    Change, FailureType, FindingId, Known, Receipt, Standing, TriageError, reproduce,
+};
+use reprise_plan::{Catalog, DeclaredBug, FailureKind, Plan};
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 /// A receipt that none of the last so many comparisons of its symptom has used is forgotten.
 const COMPARISONS_MAX: usize = 64;
@@ -19,7 +24,8 @@ pub fn known_bugs(
     state: &State,
     goal: &Goal,
     failure_type: &FailureType,
-    (change, base): (Change<'_>, &BuildId),
+    change: Change<'_>,
+    [base, head]: [&Build; 2],
 ) -> Result<Vec<Known>> {
     let mut known = Vec::new();
     for ignored in goal.ignore.iter().filter(|ignored| ignored.matches(failure_type)) {
@@ -27,12 +33,29 @@ pub fn known_bugs(
         let times_named = goal.ignore.iter().filter(|other| other.id == ignored.id).count();
         let declared = declaration_of(&ignored.id, change);
         let is_named = declared.is_none() || times_named > 1;
+        let bug = match declared.filter(|_| ignored.awaits_replay) {
+            Some(declared) => match standing(change.head, head, declared)? {
+                Standing::Shown(all) => all
+                    .into_iter()
+                    .find(|(own, _)| *own == ignored.failure_type)
+                    .map(|(_, bug)| bug),
+                Standing::NotShown(why) | Standing::Refused(why) => {
+                    note(format_args!(
+                        "note: the declared bug `{}` excuses nothing: {why}",
+                        declared.name
+                    ));
+                    None
+                }
+            },
+            None => Some(ignored.bug.clone()),
+        };
+        let Some(bug) = bug else { continue };
         let on_base = match declared {
             _ if is_named && history.iter().any(is_blamed) => Some(None),
             Some(declared) => of_declaration(declared, change)?,
-            None => of_finding(ignored, &history, (change, base))?,
+            None => of_finding(ignored, &history, (change, base.id()))?,
         };
-        if on_base == Some(None) && ignored.bug.is_only_words(failure_type) {
+        if on_base == Some(None) && bug.is_only_words(failure_type) {
             note(format_args!(
                 "note: {} excuses nothing, since it needs no fault and has no probe; to accept every bug \
                  with its symptom, add `report.ignore = [{}]` to the profile",
@@ -40,9 +63,55 @@ pub fn known_bugs(
                 ignored.profile_entry()
             ));
         }
-        known.extend(on_base.map(|on_base| Known { bug: ignored.bug.clone(), on_base }));
+        known.extend(on_base.map(|on_base| Known { bug, on_base }));
     }
     Ok(known)
+}
+
+/// The symptoms that earlier hunts have shown the base to have. Also whether it has been the base of a gate
+/// with this profile, so that its common violations are among those.
+pub fn symptoms_of_base(
+    state: &State,
+    goal: &Goal,
+    system: &Catalog,
+    (change, base): (Change<'_>, &BuildId),
+) -> Result<(BTreeSet<FailureType>, bool)> {
+    let mut campaigns = state.campaigns()?;
+    campaigns.retain(|campaign| campaign.catalog.is_of_same_system(system));
+    let (mut symptoms, mut of_other_bases) = (BTreeSet::new(), BTreeSet::new());
+    // Every occurrence counts, as on a farm, since a later hunt of another build unlearns nothing.
+    let latest = state.latest_findings()?.into_iter();
+    let histories = latest.map(|stored| state.history(&stored.finding.id));
+    let occurrences = histories.collect::<Result<Vec<_>, _>>()?.into_iter().flatten();
+    let profile = Profile::digest(&goal.profile);
+    for StoredFinding { finding, campaign, build_id, profile: its, .. } in occurrences {
+        // A colleague's gate under another profile must not change what these seeds do.
+        let is_apart = build_id != *base && Profile::digest(&its) != profile;
+        if is_apart || campaigns.iter().all(|own| own.id != campaign) {
+            continue;
+        }
+        let compared_with = finding.attribution.as_ref().and_then(|found| found.base.as_ref());
+        if build_id == *base || (finding.is_inherited() && compared_with == Some(base)) {
+            symptoms.insert(finding.failure_type);
+        } else if finding.is_inherited() && finding.failure_type.kind == FailureKind::Violation {
+            of_other_bases.insert(finding.failure_type);
+        }
+    }
+    for symptom in &of_other_bases - &symptoms {
+        match change.base_still_shows(&symptom, &earlier_receipts(state, goal, &symptom)?) {
+            // Each failure needs its receipt anyway, so what is found within the budget will do.
+            Err(TriageError::Stopped) => break,
+            shows => symptoms.extend(shows?.then_some(symptom)),
+        }
+    }
+    let earlier = campaigns.into_iter().map(|campaign| campaign.goal).find(|earlier| {
+        earlier.base.as_ref() == Some(base)
+            && Profile::digest(&earlier.profile) == profile
+            && earlier.reporting().properties == goal.reporting().properties
+    });
+    let is_known = earlier.is_some();
+    symptoms.extend(earlier.into_iter().flat_map(|earlier| earlier.gate.symptoms));
+    Ok((symptoms, is_known))
 }
 
 /// The receipts that earlier comparisons have given to this symptom, the latest first. A plan from another

@@ -103,9 +103,12 @@ fn a_twin_that_is_gone_fails_no_hunt_though_the_old_bug_fails_some_of_its_plans(
         assert_eq!(edited["findings"][0]["id"], gate["findings"][0]["id"]);
     }
     workdir.json(0, &base);
+
     // Near the twin's plan this build's old bug is four times as likely, which a twin would explain as well.
-    let likelier = workdir.run(&format!("{} --json", hunt("likelier", 2, "# no twin")));
-    assert_ne!(likelier.json(likelier.status())["findings"][0]["origin"], "introduced");
+    let likelier = workdir.json(1, &hunt("likelier", 2, "# no twin"))["findings"][0].take();
+    let counts = ["failed", "failed_on_base"].map(|name| number(&likelier["comparison"][name]));
+    assert!(likelier["comparison"]["doubt"] == "base_fails_too", "{likelier:#}");
+    assert!(likelier["origin"] == "undecided" && counts[0] > 3 * counts[1], "{likelier:#}");
 }
 
 /// Hunts a build with these bugs, and gives the options of a gate that ignores what that finds.

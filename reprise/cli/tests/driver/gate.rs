@@ -67,6 +67,20 @@ fn an_inherited_bug_has_the_name_that_a_hunt_of_the_base_gave_it_though_its_rech
 }
 
 #[test]
+fn a_rare_symptom_of_the_base_is_still_known_after_a_hunt_of_another_build() {
+    let workdir = Workdir::new();
+    let lot = workdir.lot(900);
+    let rare = format!("{lot}..{}/1/fresh_reads/stale/It is old.", lot + 1);
+    let [base, other, head] = ["base", "other", "head"].map(|name| workdir.plant(name, &[&rare]));
+    for build in [base, other] {
+        workdir.json(1, &format!("hunt {build} --seeds 900..901 --no-shrink -j1"));
+    }
+    workdir.json(0, &format!("hunt {head} --base ./base --seeds 0..1 -j1"));
+    let state = reprise_campaign::State::open(&workdir.path(".reprise")).unwrap();
+    assert_eq!(state.campaign("hunt-3".parse().unwrap()).unwrap().goal.gate.symptoms.len(), 1);
+}
+
+#[test]
 fn a_new_bug_fails_the_gate_however_much_it_looks_like_an_old_one() {
     let twin = OLD.replace("0..5000", "9000..10000");
     for new in ["9000..10000/1/liveness/stuck/Nothing moves.", &twin] {
@@ -318,4 +332,44 @@ fn a_summary_counts_inherited_findings_that_are_listed_as_one() {
     let hunt = "hunt --build ./head --base ./base --profile old.toml --seeds 609382..609659 -j1";
     let passed = workdir.json(0, hunt);
     assert!(origins(&passed).iter().all(|&it| it == "inherited"), "{passed:#}");
+}
+
+#[test]
+fn later_gates_keep_an_inherited_bugs_name_and_run_none_of_its_failures_again() {
+    let workdir = Workdir::new();
+    let gate = |number: u64, bugs: &[&str]| {
+        let edit = format!("# edit {number}");
+        workdir.plant("base", &[bugs, &[&edit]].concat());
+        let head = workdir.plant("head", &[bugs, &[&edit, "# and another"]].concat());
+        let seeds = format!("--seeds {}..{}", 20 * number, 20 * number + 20);
+        workdir.json(0, &format!("hunt {head} --base ./base {seeds} -j2"))
+    };
+    let first = gate(0, &[OLD]);
+    for number in 1..4 {
+        let later = gate(number, &[OLD]);
+        assert_eq!(later["findings"][0]["id"], first["findings"][0]["id"]);
+        assert!(list(&later["rechecks"]).is_empty(), "{:#}", later["rechecks"]);
+    }
+    // Once the base has the fix, those failures may show a bug that was listed with the old one.
+    let recheck = gate(4, &[])["rechecks"][0].take();
+    assert!(number(&recheck["rerun"]) > 20 && recheck["rerun"] == recheck["recorded"], "{recheck}");
+}
+
+#[test]
+fn a_gate_replays_a_declaration_only_for_a_failure_and_a_stale_one_excuses_nothing() {
+    let (workdir, declaration) = (Workdir::new(), "# declares the stale read of lot 0");
+    let elsewhere = OLD.replace("0..5000", "5000..10000");
+    workdir.plant("base", &[]);
+    for (bug, status) in [(OLD, 0), (&elsewhere, 1)] {
+        let head = workdir.plant("head", &[bug, declaration]);
+        let reply = workdir
+            .run(&format!("hunt {head} --base ./base --runs 300 -j1 --state {status} --json"));
+        assert_eq!(reply.json(status)["findings"][0]["origin"].is_null(), status == 0);
+        assert_eq!(
+            reply.errors().contains("`old` excuses nothing"),
+            status == 1,
+            "{}",
+            reply.errors()
+        );
+    }
 }

@@ -2,9 +2,10 @@
 //! one.
 
 use crate::runner::{Build, BuildId, Run, RunError, Runner};
-use crate::triage::Allowance;
 use crate::triage::parallel::{Batch, RunMode, on_threads};
+use crate::triage::{Allowance, Step};
 use reprise_plan::{Catalog, FunctionShape, Plan};
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
 /// Runs plans on one build.
@@ -40,6 +41,14 @@ pub trait Oracle: Sync {
     fn functions(&self, _detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         Ok(Vec::new())
     }
+
+    /// The shapes of those functions that run in any of these plans.
+    fn shapes_that_run(&self, _plans: &[Plan]) -> Result<BTreeSet<u64>, TriageError> {
+        Ok(BTreeSet::new())
+    }
+
+    /// Is told of each step of a verification as that begins, so that it can show the time left.
+    fn begin(&self, _step: Step) {}
 
     /// Whether its jobs would otherwise be idle, so that runs which may never be needed cost nothing.
     fn has_jobs_to_itself(&self) -> bool {
@@ -160,6 +169,10 @@ impl Oracle for BuildOracle {
 
     fn functions(&self, detailed: &[u64]) -> Result<Vec<FunctionShape>, TriageError> {
         Ok(Runner::new(&self.build).functions(detailed)?)
+    }
+
+    fn shapes_that_run(&self, plans: &[Plan]) -> Result<BTreeSet<u64>, TriageError> {
+        Ok(Runner::new(&self.build).shapes_that_run(plans)?)
     }
 
     fn jobs(&self) -> usize {

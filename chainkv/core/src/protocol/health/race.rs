@@ -20,6 +20,8 @@ const LOSSES_MAX: u64 = 2;
 pub(super) const SLOW_OVER_EVENT: u64 = 50;
 /// Where all processors are slow, any time may include a wait behind this many events.
 const EVENTS_QUEUED: u64 = 128;
+/// Where all nodes pause, an answer may take two pauses, of which a tick's lateness shows only a part.
+pub(super) const TIMES_LATENESS: u64 = 8;
 
 /// What one node knows of everybody's times.
 pub(super) struct Race {
@@ -91,6 +93,7 @@ impl Race {
     /// How long anything may wait for a processor, with none slower than the rest.
     pub(super) fn queueing(&self) -> Span {
         micros(self.usual(|delays| delays.event_us)) * EVENTS_QUEUED
+            + millis(self.usual(|delays| delays.tick_ms)) * TIMES_LATENESS
     }
 
     pub(super) fn sync_max(&self) -> Span {
@@ -199,9 +202,8 @@ impl Race {
         counts.any(|by_peer| by_peer.iter().any(|&count| u64::from(count) >= LOSSES_MAX))
     }
 
-    /// Whether two or more of this node's links to the nodes that are `up` are slow, lossy or silent, and
-    /// three other nodes have fewer. Each end of one bad link would blame the other.
-    pub(super) fn has_most_bad_links(&self, up: NodeSet) -> bool {
+    /// How many of a node's links to those that are `up` are slow, lossy or silent.
+    pub(super) fn bad_links(&self, node: NodeId, up: NodeSet) -> usize {
         let misses = |by: NodeId, from: NodeId| {
             self.entrants[by.index()].as_ref().is_some_and(|(times, hears)| {
                 let took = millis(times.links_ms[from.index()]);
@@ -210,12 +212,15 @@ impl Race {
                     || !hears.contains(from)
             })
         };
-        let bad_links = |node| {
-            let links = links_of(node).filter(|&(_, peer)| up.contains(peer));
-            links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
-        };
-        let own = bad_links(self.me);
-        own >= 2 && up.iter().filter(|&node| bad_links(node) < own).count() >= MAJORITY
+        let links = links_of(node).filter(|&(_, peer)| up.contains(peer));
+        links.filter(|&(one, other)| misses(one, other) || misses(other, one)).count()
+    }
+
+    /// Whether it has two or more, and three other nodes have fewer. Each end of one bad link would
+    /// blame the other.
+    pub(super) fn has_most_bad_links(&self, node: NodeId, up: NodeSet) -> bool {
+        let own = self.bad_links(node, up);
+        own >= 2 && up.iter().filter(|&other| self.bad_links(other, up) < own).count() >= MAJORITY
     }
 }
 
@@ -230,8 +235,8 @@ fn usual_of_links<T: Ord + Default>(measure: impl Fn(Link) -> Option<T>) -> Opti
     possible_chains().filter_map(worst).min()
 }
 
-/// Of the sets of nodes whose links are all good, the one with most that are `fit`, and then with most of
-/// the `last` chain.
+/// Of the sets of nodes whose links are all good, the one with most that are `fit`, then the largest, and
+/// then the one with most of the `last` chain.
 pub(super) fn best_chain(
     fit: NodeSet,
     last: NodeSet,
@@ -240,7 +245,9 @@ pub(super) fn best_chain(
     let shared =
         |chain: NodeSet, other: NodeSet| chain.iter().filter(|&node| other.contains(node)).count();
     let good = possible_chains().filter(|&chain| links_in(chain).all(&is_good));
-    good.min_by_key(|&chain| Reverse((shared(chain, fit), shared(chain, last))))
+    good.min_by_key(|&chain| {
+        Reverse((shared(chain, fit), chain.iter().count(), shared(chain, last)))
+    })
 }
 
 /// The sixteen sets of three or more nodes.
