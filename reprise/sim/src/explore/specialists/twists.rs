@@ -66,10 +66,10 @@ fn slow_two_nodes(mutator: &mut Mutator<'_>) -> Option<()> {
     for _ in 0..2 {
         let (action, node) = (mutator.plain(&kinds)?, mutator.any_node());
         let (at, lasts) = (time_among_faults(mutator, 60), mutator.reaction_times(100, 400));
-        mutator.add(at - head_start, lasts, Target::Nodes(vec![node]), action);
+        mutator.add(at.saturating_sub(head_start), lasts, Target::Nodes(vec![node]), action);
     }
     if mutator.rng.percent(50) {
-        let at = time_among_faults(mutator, 60) - head_start;
+        let at = time_among_faults(mutator, 60).saturating_sub(head_start);
         mutator.add_steady_load(at, at + mutator.reaction_time());
     }
     Some(())
