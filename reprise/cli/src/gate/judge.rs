@@ -208,7 +208,11 @@ impl<'a> Judge<'a> {
         let mut error = None;
         let plans = failures.iter().map(|failing| self.plan_of(failing, &mut runner));
         let plans = plans.map_while(|plan| plan.map_err(|failed| error = Some(failed)).ok());
-        let earlier = earlier_receipts(self.state, goal, symptom)?;
+        // A symptom comes up again whenever it is found behind another.
+        let own =
+            self.place_of(symptom).and_then(|place| self.findings[place].0.attribution.clone());
+        let mut earlier = own.map_or_else(Vec::new, |found| found.receipts);
+        earlier.extend(earlier_receipts(self.state, goal, symptom)?);
         let Judgement { receipts, unexcused } =
             self.change.judge(symptom, known, earlier, plans)?;
         error.map_or(Ok(()), Err)?;
