@@ -112,7 +112,7 @@ impl Search {
         let enough = u64::from(self.rules.guided.goes_past_after);
         found.retain(|(_, count)| enough > 0 && *count >= enough);
         self.common = found.into_iter().map(|(symptom, _)| symptom).collect();
-        self.strategy.set_hunt_runs(hunt_runs.into());
+        self.strategy.set_hunt_runs(hunt_runs.into(), self.runs);
         for lesson in lessons {
             let Ok(mut plan) = serde_json::from_str(&lesson.plan) else { continue };
             if repair(&mut plan, &self.rules, &self.catalog) == Ok(false) {

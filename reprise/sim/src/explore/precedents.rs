@@ -18,6 +18,8 @@ const NEW_LUCK_PERCENT: u32 = 60;
 /// are mutated as any other plan is.
 const INSERTED_PERCENT: u64 = 45;
 const CONTINUED_PERCENT: u64 = 35;
+/// The weights of its operations are scaled up to about this sum. A profile's total about a hundred.
+const WEIGHTS_MIN: u32 = 1_000;
 
 /// The nearest plan that a search under this profile could have made. It is an error if there is none.
 pub(super) fn fitted(plan: &Plan, rules: &Rules, catalog: &Catalog) -> Result<Plan, PlanError> {
@@ -76,6 +78,10 @@ fn fit(mut mutator: Mutator<'_>, catalog: &Catalog, has_lulls: bool) -> Result<P
     {
         settings.entry(name.clone()).or_insert(rule.range.high);
     }
+    // Every run has some operations that it may lack, and those must not crowd out its own.
+    let weights: u32 = workload.mix.values().fold(0, |sum, &weight| sum.saturating_add(weight));
+    let scale = WEIGHTS_MIN.checked_div(weights).unwrap_or(0).max(1);
+    workload.mix.values_mut().for_each(|weight| *weight *= scale);
     let (calm_at, excess) = (*calm_at, workload.rate.saturating_sub(rules.workload.rate.high));
     let whole_run = (workload.rate > 0).then_some(Window { from: Span::ZERO, until: calm_at });
     let mut busy = workload.only_during.clone().unwrap_or(Vec::from_iter(whole_run));

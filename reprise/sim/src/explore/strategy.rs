@@ -101,9 +101,10 @@ impl Strategy {
         }
     }
 
-    pub fn set_hunt_runs(&mut self, runs: u64) {
+    /// `own` of those runs are this process's, whether or not it could learn from them.
+    pub fn set_hunt_runs(&mut self, runs: u64, own: u64) {
         self.hunt_runs = runs;
-        let elsewhere = (runs.saturating_sub(self.runs) / self.runs.max(1)).min(PROCESSES_MAX);
+        let elsewhere = (runs.saturating_sub(own) / own.max(1)).min(PROCESSES_MAX);
         (self.features.runs_elsewhere, self.leads.runs_elsewhere) = (elsewhere, elsewhere);
     }
 

@@ -119,6 +119,17 @@ fn a_precedent_keeps_the_operations_of_load_that_the_profile_does_not_allow() {
 }
 
 #[test]
+fn the_operations_that_a_profile_demands_do_not_crowd_out_a_precedents_own() {
+    let profile =
+        format!("{PROFILE}\nworkload.essential = ['get']\nworkload.mix = {{ get = 30, set = 20 }}");
+    let profile = Profile::parse::<Lab<Forgetful>>(&profile).unwrap();
+    let mut search = Search::new::<Lab<Forgetful>>(profile, Seed(0), &Default::default());
+    let prepared = search.prepare(SearchStep::Adopt(precedent())).unwrap();
+    let mix = &prepared.plan().workload.mix;
+    assert!(mix["get"] > 0 && mix["set"] > 20 * mix["get"], "{mix:?}");
+}
+
+#[test]
 fn every_variation_is_a_plan_that_the_profile_allows() {
     let mut search = search();
     for _ in 0..300 {
