@@ -31,3 +31,10 @@ A late failure reopens the campaign, and it is compared again. A conclusion coun
 ## What stays on the runner
 
 A hunt with `--ignore`, or from a state directory with findings of its own, is compared by its client as before, since the farm lacks those plans. So is a gate whose job has failed on every worker that tried it: its campaign ends without a pass, and `hunt --resume` compares it.
+
+## What a check under faults found
+
+It repeats each command locally, and compares the answers. Two differences came of gates, and neither changed a verdict or lost a failure.
+
+- **The runs went past other symptoms.** A local gate read only each finding's latest occurrence, and a farm's read all of them, colleagues' too. Both now read every occurrence under the gate's own profile.
+- **A later hunt shrank another plan.** A gate shrinks nothing, so its finding had the plan of whichever seed was reported first. With fixed seeds, the farm now keeps the lowest.

@@ -80,16 +80,15 @@ fn a_finding_ends_with_the_plan_of_its_lowest_seed_although_that_was_reported_la
 }
 
 #[test]
-#[should_panic(expected = "it is the first that was reported")]
-fn known_issue_an_example_that_is_not_shrunk_is_the_lowest_seed() {
+fn an_example_that_is_not_shrunk_is_the_lowest_seed() {
     let mut farm = Farm::on(TestDatabase::sqlite());
     let id = farm.submit_with("ann", "0..100", |it| it.goal.shrink = false);
     let mut workers = fake_workers(3, sevenths);
     farm.talk(&mut workers[0]);
     (0..20).for_each(|_| farm.round(&mut workers[1..]));
     farm.finish(id, &mut workers);
-    let example = farm.db.results(id).unwrap().findings[0].finding.example_seed;
-    assert_eq!(example, Seed(0), "it is the first that was reported");
+    let finding = farm.db.results(id).unwrap().findings.remove(0).finding;
+    assert_eq!((finding.example_seed, finding.plan), (Seed(0), fake::plan(Seed(0))));
 }
 
 fn findings_are_new_then_known_then_not_reproduced(database: TestDatabase) {

@@ -42,6 +42,7 @@ impl Transaction<'_> {
         tracing::info!(%campaign, %seed, %failure_type, "new failure type");
         progress.has_found |= progress.goal.looks_for(&failure_type);
         progress.symptoms += 1;
+        progress.highest_example = progress.highest_example.max(seed.0);
         progress.example_bytes += serde_json::to_vec(&(example, plan)).expect("plain data").len();
         let row = values![campaign, number, Json(failure_type), Json(example), Json(plan), *digest];
         self.sql.change("INSERT INTO failure_types VALUES ($1, $2, $3, $4, $5, $6)", row);
@@ -85,8 +86,31 @@ impl Transaction<'_> {
         self.examples.remove(&(campaign, number));
         let progress = self.campaigns.row(campaign);
         progress.without_example.remove(&number);
+        progress.highest_example = progress.highest_example.max(sample.example.seed.0);
         progress.revisions += 1;
         self.ask_for_plan(campaign, number, &sample);
+        Ok(())
+    }
+
+    /// Makes a failure of this type its example, if it has the lower seed. Where the runs are fixed and nothing is
+    /// shrunk, a finding's plan then does not depend on which worker was quickest.
+    pub(super) fn prefer_lower_example(
+        &mut self,
+        campaign: FarmId,
+        number: usize,
+        sample: &Rc<Sample>,
+    ) -> Result<(), Error> {
+        let (progress, seed) = (&self.campaigns[&campaign], sample.example.seed);
+        if !progress.goal.is_repeatable()
+            || progress.goal.shrink
+            || seed.0 >= progress.highest_example
+        {
+            return Ok(());
+        }
+        let old = self.example(campaign, number)?;
+        if old.digest == sample.digest && seed < old.example.seed {
+            self.replace_example(campaign, number, Some(Rc::clone(sample)))?;
+        }
         Ok(())
     }
 

@@ -199,6 +199,12 @@ impl Transaction<'_> {
                 self.replace_example(campaign, number, fresh)?;
             }
         }
+        for report in reports.iter().filter(|report| matches!(report.source, Source::First)) {
+            let own = report.sample.as_ref().filter(|sample| sample.example.seed == report.seed);
+            if let Some((sample, &number)) = own.zip(recorded.get(&report.seed)) {
+                self.prefer_lower_example(campaign, number, sample)?;
+            }
+        }
         Ok(())
     }
 

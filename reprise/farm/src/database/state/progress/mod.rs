@@ -132,6 +132,9 @@ pub struct Progress {
     pub symptoms: usize,
     #[serde(default)]
     pub example_bytes: usize,
+    /// No example has a higher seed.
+    #[serde(default)]
+    pub highest_example: u64,
     /// The failure types all of whose seeds, the example too, have since ended in another way.
     #[serde(default)]
     pub without_example: BTreeSet<usize>,
@@ -232,6 +235,7 @@ impl Progress {
             used: 0,
             symptoms: 0,
             example_bytes: 0,
+            highest_example: 0,
             without_example: BTreeSet::new(),
             dictionary: FeatureDictionary::default(),
             revisions: 0,
