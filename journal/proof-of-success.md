@@ -65,6 +65,7 @@ That compared only three words, or which of four bytes were zero. So `{"result":
 | **Compare the whole reply, where two trial runs with different luck agree** | Chosen. The second run tells a cluster's random ID from a status. It is made only if an assertion is a proof. |
 
 A term that goes from 1 to 2 cannot be told from a status that does. Before an `always` that is a doubt. Before a `sometimes` the client has judged the reply, so only a number of another kind is: otherwise every election would leave an etcd-like run undecided.
+A byte of a binary counter is zero throughout a trial, and later is not: a correct server of numbers was doubted in 7 of 74 seeds. So a byte that only rose may hold anything, as may the next of the zeros that pad it. None of 149 seeds was doubted then. A status between such zeros and a counter would be missed.
 Encrypted replies cannot be decided at all, so such a hunt names `recovery` as untested and does not pass.
 
 ## Keys

@@ -27,16 +27,27 @@ const TLS_RECORD: &[u8] = b"\x17\x03\x03";
 
 /// The replies of one trial run.
 #[derive(Clone, Debug, Default)]
-pub struct SeenReplies(Vec<Reply>);
+pub struct SeenReplies(Vec<Seen>);
+
+#[derive(Clone, Debug)]
+struct Seen {
+    reply: Reply,
+    /// Whether no assertion followed it, so that its client may not have read it all yet.
+    is_sample: bool,
+}
 
 impl SeenReplies {
     pub fn add(&mut self, reply: &Reply) {
-        self.0.push(reply.clone());
+        self.0.push(Seen { reply: reply.clone(), is_sample: false });
     }
 
+    /// It replaces its own earlier parts, which would make a short error look usual.
     pub fn add_sample(&mut self, reply: &Reply) {
+        let is_part =
+            |part: &[u8]| reply.bytes().strip_prefix(part).is_some_and(|rest| !rest.is_empty());
+        self.0.retain(|seen| !(seen.is_sample && is_part(seen.reply.bytes())));
         if self.0.len() < SAMPLES_MAX {
-            self.add(reply);
+            self.0.push(Seen { reply: reply.clone(), is_sample: true });
         }
     }
 
@@ -45,7 +56,7 @@ impl SeenReplies {
     }
 
     fn words(&self) -> BTreeSet<String> {
-        let all = self.0.iter().flat_map(|reply| tokens(reply.bytes()));
+        let all = self.0.iter().flat_map(|seen| tokens(seen.reply.bytes()));
         all.filter(|token| token.kind == Kind::Word).map(|token| token.text).collect()
     }
 }
@@ -107,7 +118,8 @@ impl UsualReplies {
         let mut usual = UsualReplies { fixed_words, places: BTreeMap::new() };
         let mut held = BTreeMap::<String, [Vec<Token>; 2]>::new();
         for (run, replies) in runs.iter().enumerate() {
-            for (place, token) in replies.0.iter().flat_map(|reply| usual.placed(reply.bytes())) {
+            for (place, token) in replies.0.iter().flat_map(|seen| usual.placed(seen.reply.bytes()))
+            {
                 held.entry(place).or_default()[run].push(token);
             }
         }
@@ -219,7 +231,6 @@ impl Place {
         self.kinds.iter().all(|&kind| kind == Kind::End)
     }
 
-    /// A sample that was read in part may have ended there too.
     fn is_only_zero(&self) -> bool {
         self.kinds.contains(&Kind::Zero) && !self.kinds.contains(&Kind::Number)
     }
@@ -347,7 +358,14 @@ mod tests {
     fn usual<B: AsRef<[u8]>>(make: impl Fn(u128, u8, u128) -> B) -> UsualReplies {
         let runs = [1, 2].map(|run| {
             let made = |count| make(xxh3_128(&[run]), count, xxh3_128(&[run, count]));
-            SeenReplies((10..60).map(|count| reply(made(count))).collect())
+            let mut seen = SeenReplies::default();
+            for whole in (10..60).map(made) {
+                let whole = whole.as_ref();
+                // It comes in two reads.
+                seen.add_sample(&reply(&whole[..whole.len() / 2]));
+                seen.add_sample(&reply(whole));
+            }
+            seen
         });
         UsualReplies::learn(runs.each_ref())
     }
@@ -413,6 +431,7 @@ mod tests {
             for step in [1, 7] {
                 let usual = usual(|_, count, _| form(0, u64::from(count) * step));
                 assert_eq!(is_familiar(&usual, form(0, 1234)), [true, true]);
+                assert_eq!(is_familiar(&usual, &form(0, 34)[..4]), [false, false]);
                 assert_eq!(is_familiar(&usual, form(1, 34)), [false, false]);
                 assert_eq!(is_familiar(&usual, form(0, u64::MAX)), [false, false]);
             }
