@@ -54,3 +54,15 @@ The pings are those that already look for a stopped member, so there is no new m
 - One cut link still stops service for 1.3 s. A link that is cut for half a second must change nothing, so pings could save 0.4 s at best, for one more rule.
 - A failed `never_frozen` tail still costs 1.6 s. That is its lease, and the margin for a clock that freezes briefly.
 - `lost-entries-on-slow-disks` stops writes for 4.5 s, against a limit of 4. Finding the link takes 1.2 s, and the rest is 17 syncs of 179 ms, since each entry begins a log file of its own.
+
+## The head timed the wrong thing
+The proof of `backlog-is-sent-too-late` failed on the clean store under 3 lucks of 256, and had done so under 1 of 96 before this work. Its hops take 240 ms, and its timeout is 2 s.
+The head judged whether a write was in time by how long entries took to be acknowledged, which is eight hops. The answer leaves the tail, and takes five. So the head took every write for late, and logged one for each gateway at a time.
+
+| Change | Lucks that fail, of 256 | When the last node's first write succeeded, under 12 lucks |
+|---|---|---|
+| None | 3 | 58 to 149 s |
+| Send a held write only if it has time left (dropped) | 1 | 88 to 166 s |
+| Subtract the acknowledgements' extra hops | 0 | 29 to 43 s |
+
+One more change was dropped. Probing the likeliest narrow link last was meant to save half a second, but two stories of narrow links then failed, in one of which a node six times narrower was kept out. That margin is thin: a returning node's link is not full all the time, so its rate is underrated.
