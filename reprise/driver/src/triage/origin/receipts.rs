@@ -418,29 +418,17 @@ impl Search<'_> {
         let without_receipt = WithoutReceipt { change: self.ready, known };
         // What the base refuses may be no part of the failure.
         let head = if on_base[0].is_some() { &without_receipt } else { self.ready.head };
-        let whole = ShrunkFailure {
-            plan: witness.plan.clone(),
-            failure: witness.failure().clone(),
-            variations: Default::default(),
-            faults_before: witness.plan.faults.len(),
-            minimal: false,
-        };
         let shrunk = match self.failure_type.kind {
-            FailureKind::Nondeterminism => whole.clone(),
+            FailureKind::Nondeterminism => ShrunkFailure {
+                plan: witness.plan.clone(),
+                failure: witness.failure().clone(),
+                variations: Default::default(),
+                faults_before: witness.plan.faults.len(),
+                minimal: false,
+            },
             _ => analyse(head, &witness.plan)?,
         };
         let (mut attribution, bug) = self.change.attribute_with_filter(&shrunk)?;
-        // Shrinking may have led to a plan near which neither build fails, and which so tells nothing.
-        if attribution.variations > 0
-            && attribution.failed + attribution.failed_on_base == 0
-            && attribution.origin == BugOrigin::Undecided
-            && shrunk.plan != whole.plan
-        {
-            let near_the_whole = self.change.attribute(&whole)?;
-            if near_the_whole.origin == BugOrigin::Inherited {
-                attribution = near_the_whole;
-            }
-        }
         if attribution.origin == BugOrigin::Introduced && self.is_alike_on_base(&bug, witness)? {
             attribution.origin = BugOrigin::Undecided;
             attribution.doubt = Some(Doubt::BaseFailsToo);
