@@ -143,6 +143,11 @@ impl Oracle for Lenient<'_> {
         self.0.base.check(&self.adapted(plan)?)
     }
 
+    /// A gate has one budget for all its runs, so none is made on a small chance of being needed.
+    fn has_jobs_to_itself(&self) -> bool {
+        false
+    }
+
     fn jobs(&self) -> usize {
         self.0.base.jobs()
     }

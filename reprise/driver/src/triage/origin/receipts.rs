@@ -507,6 +507,11 @@ impl Oracle for WithoutReceipt<'_> {
         self.change.head.run_with_tight_limits(plan)
     }
 
+    /// A gate has one budget for all its runs, so none is made on a small chance of being needed.
+    fn has_jobs_to_itself(&self) -> bool {
+        false
+    }
+
     fn jobs(&self) -> usize {
         self.change.head.jobs()
     }
