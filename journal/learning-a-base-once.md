@@ -55,3 +55,28 @@ It was then shrunk to where the builds differ, and near some such plan any edit 
 
 ## Results
 
+The goals are not shown to be met. No trial has judged the 28 cases of `cargo xtask gate` with this design, and no gate of chainkv has begun with an earlier one's receipts.
+Each figure is of one run on a busy machine, in core-seconds.
+
+| On the same 469 failures | Before | With filters from the base |
+|---|--:|--:|
+| `stale read, by lease`: 5 failures | 164 | 4.5 |
+| `money created`: 5 failures | 13 | 24, for three filters where one had done |
+| `money destroyed`: one reference seed | Over 380, with no answer | 298. Shrinking for a filter has had a limit since. |
+| The hard histories | 36, and their lucks were not reached | 37 with their lucks |
+| A filter from a short run | 5 to 158 | Mostly 1 to 10, and up to 152 |
+
+Both runs were stopped before the last symptom was judged. The other changes were not measured by themselves. On the tests' toy, a second gate takes under half of the first one's runs.
+
+| Later trial, from an empty state directory | Outcome |
+|---|---|
+| `heartbeat-at-every-tick`, on 5 cores | 2,305 short runs and 571 failures. `undecided` after 383, for one `impossible reply`. |
+| `acknowledge-at-every-tick`, with 48 jobs on 32 cores | No verdict within 14 minutes, builds included. We have no profile of it. |
+
+## What failed, and what is left
+
+- **Comparing near the whole plan, when nothing fails near the shrunk one.** The `impossible reply` above was `inherited` on the next try. But a whole plan's other faults can lead to an old bug on both builds, and so clear a fragile new one. We reverted it.
+  It would be sound if the failure had to reach the probes that mark the base's failures there, and the base had enough of those to tell.
+- **The undecided failure came behind an inherited one.** Its run had first broken `agreement`, by the base's bug in snapshots, and the base failed that plan as a `stale read`. Which symptom a corrupt state shows is luck, so such failures are rare, many in kind, and fragile. They are what stands between this design and 12 passes in 14.
+- **Filters are learnt one after another,** and each step of a shrink waits for its slowest run, which may be a hard history of 2.4 s. We guess that this, and candidates that were run ahead on 48 jobs, made the last trial so slow. The gate's shrinks now run less far ahead, which is not measured. Learning the symptoms side by side, with a few jobs each, is the thing to try.
+- **The floor is about twice the budget** for this base, by arithmetic: 469 failures, three runs each, and 50 ms a run. The search's run that confirms a failure and the comparison's first run are the same run, so one of the three could go.
