@@ -17,12 +17,13 @@ So we counted where a hunt's time went, and which specialist found each bug.
 | PostgreSQL's index race | A census, before the first run with slow threads. | With four specialists at equal shares, `site_stalls` took 42% of the time, at 20 core-seconds a run. Five of six finds were `slow_threads`', which had 6%. |
 | PostgreSQL's write skew | No fault held a transaction open for long. | See below. |
 | The ledger's unsynced log | Its specialist had too few turns. | `broken_promises` made all six finds, with 3% of the time. |
-| chainkv's zoo | Ten of the sixteen are never reached. | No specialist showed them in 480 core-seconds each, with equal shares. |
+| chainkv's zoo | The description leaves code out. | Nine of the sixteen never showed in 600 core-seconds each. Four are bugs of leases, which only `never_frozen` turns on. The proofs of three more need settings that it does not vary. |
 
 ## What a census costs
 
 It took about 40 ns for each access, and watched up to 2^27 of them in each life of a node. Most were those of a few long loops: a start, a garbage collector, the build of an index.
 Now each thread has an allowance in each 134 ms. The second census also waits for 30 turns, and not for one.
+Before, the first census took 5 core-seconds for HashiCorp Raft, 7 for etcd and 10 for PostgreSQL. Its only measurement since is in the table of etcd's kills below, where it is within the noise.
 
 ## Which stalls
 
@@ -80,3 +81,21 @@ On Debian's etcd two findings ended a third of the runs. Each such run is made a
 | Have the user give `--ignore` | It works, but only from the second hunt on. |
 | Go past every failure from its first showing | Another bug with the same symptom would never be seen. |
 | **Nine runs in ten go past a failure that has shown three times** | Built, for executables. A hunt with a base must judge each failure, and so never does it. |
+
+In hunts of 100 core-seconds of three members, with a threshold of two, it made no difference: a third finding showed in 3 of 8 hunts, and in 2 of 8 without. The first few confirmations take a third of so short a hunt either way.
+Its gain on longer hunts was not measured. A test shows that it finds a failure which is otherwise always hidden.
+
+## What confirming a failure costs
+
+A failing short run is made again with the whole calm, four more times to check it, and twice to see that the rewriter is not to blame. The first failure of a busy system also pays for 240 simulated seconds, to see whether `setup_complete` comes late.
+That was 33 to 51 core-seconds for etcd, 20 to 45 for PostgreSQL and 6 for SQLite. That alone is most of the goals for the last two.
+
+| Option | Why it was not built |
+|---|---|
+| Keep the short calm, since executables lengthen it themselves | Variations of the plan would have it too, and might fail a correct build. |
+| Leave out one of the two traced runs | It saves an eighth, and weakens the check of determinism. |
+| Cut the plan at its violation first | It would halve the cost, but shrinking does that anyway, and costs far more. |
+
+## Starts
+
+Keeping a process's image from before it first uses its data was not built. [An earlier trial](snapshots-of-executables.md) has what stands in the way: each life has its own clock, random bytes and disk from its first system calls on.
