@@ -98,7 +98,7 @@ Each bug's own plan was fitted, and run under eight lucks with its bug. Of the 3
 
 So it is mostly the load, and fitting from above is no cure. Fitting now turns such load into as many operations in bursts that the profile allows, and gives a missing setting the top of its range.
 On the 17 tuning bugs, nine plans then still fail, against seven before and eleven unfitted. That was not measured in a hunt, nor on the hard set.
-Two that it still loses have a mix of `{"set": 1}`, to which fitting added the profile's essential `get` at a weight of 28. So 97% of their load became reads. A precedent's weights are now scaled up first. That gain was not measured.
+Two that it still loses have a mix of `{"set": 1}`, to which fitting added the profile's essential `get` at a weight of 28. So 97% of their load became reads. A precedent's weights are now scaled up first. With that, ten plans still fail, and under 48 lucks in all, against 28 at first and 63 unfitted.
 
 ## States are gone
 In 30 more trials of 220 core-seconds, `rare_states` took 7 to 8% of the time where it was on, and made 1% of the tuning set's finds and 4% of the hard set's.
