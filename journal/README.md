@@ -230,6 +230,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Trials of links](trials-of-links.md): five causes behind the failures of hunts of the clean store, and one mean for slow, erratic and lossy links
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
+- [Reading a write's keys once](reading-once.md), and merging on four cores
 - [The slowest requests](the-slowest-requests.md)
 
 ## The code and its tests
