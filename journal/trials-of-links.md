@@ -66,3 +66,17 @@ The head judged whether a write was in time by how long entries took to be ackno
 | Subtract the acknowledgements' extra hops | 0 | 29 to 43 s |
 
 One more change was dropped. Probing the likeliest narrow link last was meant to save half a second, but two stories of narrow links then failed, in one of which a node six times narrower was kept out. That margin is thin: a returning node's link is not full all the time, so its rate is underrated.
+
+## On real processes
+Five nodes shared an idle machine of 32 cores, with 60,000 operations a second, 40% of them transfers. Each figure is one run, alternated with 9fe8da5a, and every balance was right.
+The gain is mostly that of [the pings](one-race-for-health.md), which 9fe8da5a lacks.
+
+| Service stops, for the head, the middle and the tail | 9fe8da5a | Now |
+|---|---|---|
+| After a kill | 1.22, 1.27, 1.62 s | 0.195, 0.151, 0.142 s |
+| After a pause | 1.34, 1.25, 1.61 s | 0.183, 0.157, 0.156 s |
+
+Three minutes of overload on cold data, at 64,000 a second, brought no proposal. One node called its links slow once, perhaps while the data was being loaded.
+
+**A node that paused for 80 ms in every 250 caused five proposals in 214 s, and the goal was none.** The first dropped the other end of one of its links, whose round trip read 79 ms against a limit of 75.
+The likely cause is that the pauses have the period of the tick, so that every heartbeat on one link meets a pause. A link's time is the greater of its latest heartbeat and its trials' mean. Using only the mean, once there are enough trials, has not been tried.
