@@ -5,6 +5,7 @@ use nix::sys::signal::{Signal::SIGKILL, kill};
 use nix::unistd::Pid;
 use reprise_campaign::guided::{Change, CorpusFile};
 use serde_json::Value;
+use std::collections::HashSet;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -201,8 +202,16 @@ fn no_core_replays_what_another_has_run_or_adds_its_features_again() {
     for hunt in [&first, &later] {
         assert!(hunt["specialists"]["corpus_replays"].is_null(), "{hunt:#}");
     }
-    assert!(number(&later["corpus"]["added"]) * 4 < number(&first["corpus"]["added"]));
-    assert!(saved_corpus(&workdir).read().1.iter().all(|entry| !entry.sightings.is_empty()));
+    // How many plans are added depends on the order in which the cores finish. Each must be new, though.
+    let (_, entries) = saved_corpus(&workdir).read();
+    let added = [&first, &later].map(|hunt| number(&hunt["corpus"]["added"]));
+    assert!(added[0] > 20, "{first:#}");
+    assert_eq!(entries.len() as u64, added[0] + added[1]);
+    let mut features = HashSet::new();
+    for entry in &entries {
+        assert!(!entry.features.is_empty() && !entry.sightings.is_empty(), "{entry:?}");
+        assert!(entry.features.iter().all(|&feature| features.insert(feature)), "{entry:?}");
+    }
 }
 
 #[test]
