@@ -75,3 +75,12 @@ One early hang, in `verify`, came before we kept the states of processes. We tak
 
 We also feared that a hostile build's threads would use up the limit that all confined builds share. In 274 runs beside
 the sandbox's other tests, they did not.
+
+## A ratio that four cores decided
+
+`no_core_replays_what_another_has_run_or_adds_its_features_again` passed in one run of CI and failed in the next, on the same tree. It demanded that a second hunt add
+under a quarter as many plans as the first. Which core finishes first decides what each searches next, so that ratio is a random variable. In 120 repeats it ranged from
+0.075 to 0.286, with a median of 0.169, and three were over the limit. The product was right each time: the saved corpus had exactly the plans that the two hunts had added.
+
+A wider limit would only have made the failure rarer, and one core would have left out what the test is for. So it now checks the property itself, which holds in any order:
+the saved corpus has exactly the plans of both hunts, and no feature belongs to two of them. It fails when the corpus keeps features that it already knows.
