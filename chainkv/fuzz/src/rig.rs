@@ -4,8 +4,8 @@ use crate::disk::{Memory, READS};
 use chainkv_core::engine::StorageError;
 use chainkv_core::{Config, LineageId, Message, NODES, Replica, Secrets, Settings};
 use reprise_host::{
-    ConnId, CutOff, Disk, DiskError, Event, File, Host, Instant, Instruments, Job, JobHost, Level,
-    Node, NodeId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, Event, File, FlowControl, Host, Instant, Instruments, Job,
+    JobHost, Level, Node, NodeId, Span, TimerId, WallTime,
 };
 use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
@@ -368,22 +368,6 @@ impl Host for World {
         self.client(conn).output.extend(bytes);
     }
 
-    fn unsent(&mut self, conn: ConnId) -> usize {
-        self.client(conn).output.len()
-    }
-
-    fn watch_unsent(&mut self, conn: ConnId, _bytes: usize) {
-        self.client(conn).is_watched = true;
-    }
-
-    fn is_short_of_unsent_room(&mut self) -> bool {
-        self.is_short_of_unsent_room
-    }
-
-    fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        self.client(conn).is_paused = !reading;
-    }
-
     fn close(&mut self, conn: ConnId) {
         self.client(conn).is_closed = true;
     }
@@ -419,20 +403,46 @@ impl Host for World {
         self.end_process();
     }
 
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
-        self.send(to, bytes);
-    }
-
-    fn backlog(&mut self, _: NodeId) -> usize {
-        0
-    }
-
     fn connect(&mut self, _: NodeId) -> Option<ConnId> {
         None
     }
 
     fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
         self.client(conn).peer
+    }
+
+    fn spawn_io(&mut self, job: Job) {
+        self.spawn(job);
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn reprise_host::Machine> {
+        None
+    }
+}
+
+impl FlowControl for World {
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.client(conn).output.len()
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, _bytes: usize) {
+        self.client(conn).is_watched = true;
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.is_short_of_unsent_room
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.client(conn).is_paused = !reading;
+    }
+
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.send(to, bytes);
+    }
+
+    fn backlog(&mut self, _: NodeId) -> usize {
+        0
     }
 
     fn raise_unsent_max(&mut self, _: usize) {}
@@ -456,14 +466,6 @@ impl Host for World {
 
     fn is_delivering(&mut self) -> bool {
         false
-    }
-
-    fn spawn_io(&mut self, job: Job) {
-        self.spawn(job);
-    }
-
-    fn machine(&mut self) -> Option<&mut dyn reprise_host::Machine> {
-        None
     }
 }
 

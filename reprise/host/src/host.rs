@@ -3,7 +3,8 @@
 use crate::site::{Assertion, Reached};
 use crate::tester;
 use crate::{
-    ConnId, Disk, DiskError, File, Instant, Machine, NodeId, Site, Span, TimerId, WallTime,
+    ConnId, Disk, DiskError, File, FlowControl, Instant, Machine, NodeId, Site, Span, TimerId,
+    WallTime,
 };
 use alloc::boxed::Box;
 use alloc::sync::Arc;
@@ -15,30 +16,13 @@ use core::panic::Location;
 /// The longest message that [`Host::send`] delivers.
 pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 
-/// How many [unsent](Host::unsent) bytes all connections together may have, unless the node raises it.
-pub const UNSENT_BYTES_MAX: usize = 128 << 20;
-
-/// A client that takes none of its output for this long is cut off.
-pub const UNREAD_TIMEOUT: Span = Span::secs(30);
-
-/// A half-close looks like a close. A client whose input ends this soon after it has sent something
-/// may be waiting for replies. One that ends later has given up, and its commands had better not run.
-pub const HALF_CLOSE_WITHIN: Span = Span::millis(250);
-
-/// Why a host has ended a client's connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum CutOff {
-    /// It took none of its output for [`UNREAD_TIMEOUT`].
-    Slow,
-    /// It had the most [unsent](Host::unsent) bytes when the room for them ran out.
-    Overload,
-}
-
 /// A node's only access to the outside world. In simulation, the process may be paused or killed at
 /// any of these calls.
 ///
+/// A node that must cope with full links and slow clients also has the calls of [`FlowControl`].
+///
 /// No method has a default, so none can be added without its simulation.
-pub trait Host: Instruments {
+pub trait Host: Instruments + FlowControl {
     /// The monotonic clock. It never goes back, but may run up to 1% fast or slow.
     fn now(&mut self) -> Instant;
 
@@ -57,13 +41,6 @@ pub trait Host: Instruments {
     /// [`MESSAGE_BYTES_MAX`] is always lost.
     fn send(&mut self, to: NodeId, bytes: &[u8]);
 
-    /// Like [`Host::send`], but the message overtakes the [backlog](Host::backlog). It is for short
-    /// messages that must be on time when the link is full, such as heartbeats.
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]);
-
-    /// About how many bytes from [`Host::send`] are waiting because the link to this peer is full.
-    fn backlog(&mut self, to: NodeId) -> usize;
-
     /// Opens a TCP connection to a peer, which can be written to at once. The peer gets
     /// [`Event::Opened`](crate::Event::Opened), and from then on both ends use it like a client's.
     /// If it is refused, reset or timed out, [`Event::Closed`](crate::Event::Closed) follows. An
@@ -78,50 +55,8 @@ pub trait Host: Instruments {
     /// Queues bytes on a connection. Ignored if the connection is gone.
     fn write(&mut self, conn: ConnId, bytes: &[u8]);
 
-    /// How many written bytes are still queued on a connection. The answer for a closed connection
-    /// is unspecified.
-    fn unsent(&mut self, conn: ConnId) -> usize;
-
-    /// Asks for one call of [`Node::drained`](crate::Node::drained), once at most this many bytes
-    /// are [unsent](Host::unsent), even if that is so already. This replaces any earlier request for
-    /// the connection, and lapses when that is closed.
-    fn watch_unsent(&mut self, conn: ConnId, bytes: usize);
-
-    /// Lets all connections together have this many [unsent](Host::unsent) bytes, if that is over
-    /// 128 MiB. Beyond the limit, the one that has most is cut off.
-    fn raise_unsent_max(&mut self, bytes: usize);
-
-    /// Whether over half of that limit is used, so that the node should write less to clients that
-    /// are behind.
-    fn is_short_of_unsent_room(&mut self) -> bool;
-
-    /// Says whether a client is owed replies. If it half-closes straight after sending, it is not
-    /// reported as [closed](crate::Event::Closed) while it is.
-    fn set_answering(&mut self, conn: ConnId, answering: bool);
-
-    /// Stops or resumes the flow of [`Event::Received`](crate::Event::Received), to push back on
-    /// a client that sends faster than it can be served.
-    fn set_reading(&mut self, conn: ConnId, reading: bool);
-
-    /// Stops or resumes the flow of new clients, who wait meanwhile.
-    fn set_accepting(&mut self, accepting: bool);
-
-    /// Whether a client has sent nothing yet, not even the start of a TLS handshake.
-    fn is_silent(&mut self, conn: ConnId) -> bool;
-
-    /// How long a client is known to have sent nothing, since the node was last given its input or
-    /// let that in again. Unlike a difference of clock readings, it does not grow while input waits
-    /// for a node that is paused or busy.
-    fn silent_for(&mut self, conn: ConnId) -> Span;
-
-    /// While [`Event::Closed`](crate::Event::Closed) is handled, says why if that is the host's doing.
-    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff>;
-
     /// Closes a connection once its queued bytes are sent. No more events arrive for it.
     fn close(&mut self, conn: ConnId);
-
-    /// Whether a closed connection could lose bytes if the process ended now.
-    fn is_delivering(&mut self) -> bool;
 
     /// The data directory.
     fn disk(&mut self) -> Arc<dyn Disk>;

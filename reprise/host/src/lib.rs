@@ -12,6 +12,7 @@
 extern crate alloc;
 
 mod disk;
+mod flow_control;
 mod host;
 mod machine;
 mod node;
@@ -27,10 +28,8 @@ mod unportable;
 pub mod wire;
 
 pub use disk::{Disk, DiskError, File, check_file_name};
-pub use host::{
-    CutOff, HALF_CLOSE_WITHIN, Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX,
-    UNREAD_TIMEOUT, UNSENT_BYTES_MAX,
-};
+pub use flow_control::{CutOff, FlowControl, HALF_CLOSE_WITHIN, UNREAD_TIMEOUT, UNSENT_BYTES_MAX};
+pub use host::{Host, Instruments, Job, JobHost, Level, MESSAGE_BYTES_MAX};
 pub use machine::{
     Attributes, FileTree, Keepalive, MACHINES_MAX, Machine, Metadata, Party, Patches, PathError,
     SocketError, SocketId, SocketState, address_of, inode_on, split_inode,

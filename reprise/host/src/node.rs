@@ -78,8 +78,9 @@ pub trait Node {
     /// to `host`.
     fn handle(&mut self, host: &mut dyn Host, event: Event<'_>);
 
-    /// Handles the news that a connection's output has drained as far as [`Host::watch_unsent`]
-    /// asked. More may have been written since.
+    /// Handles the news that a connection's output has drained as far as
+    /// [`watch_unsent`](crate::FlowControl::watch_unsent) asked.
+    /// More may have been written since.
     fn drained(&mut self, _host: &mut dyn Host, _conn: ConnId) {}
 
     /// Handles a change in the state of a socket that came from [`Host::machine`].

@@ -4,9 +4,9 @@ use chainkv_core::{CheckEvent, Message, Replica};
 use chainkv_sim::ChainKv;
 use reprise::plan::{PlanError, Violation};
 use reprise::{
-    ClientEvent, Clients, ConnId, CutOff, Damage, Disk, Errand, Event, File, Host, Inspector,
-    Instant, Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span, Spec, Step,
-    Survival, System, TimerId, Tool, WallTime,
+    ClientEvent, Clients, ConnId, CutOff, Damage, Disk, Errand, Event, File, FlowControl, Host,
+    Inspector, Instant, Instruments, Job, Level, Node, NodeId, Observation, Setup, Site, Span,
+    Spec, Step, Survival, System, TimerId, Tool, WallTime,
 };
 use std::any::Any;
 use std::collections::BTreeMap;
@@ -260,20 +260,12 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
         self.host.read_seat()
     }
 
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
-        self.in_place_of(bytes).iter().for_each(|bytes| self.host.send_expedited(to, bytes));
-    }
-
     fn write(&mut self, conn: ConnId, bytes: &[u8]) {
         let mut bytes = bytes.to_vec();
         self.bug.reply(&mut bytes);
         if !bytes.is_empty() {
             self.host.write(conn, &bytes);
         }
-    }
-
-    fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        self.bug.set_reading(self.host, conn, reading);
     }
 
     fn close(&mut self, conn: ConnId) {
@@ -309,16 +301,30 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
         self.host.exit(reason);
     }
 
-    fn backlog(&mut self, to: NodeId) -> usize {
-        self.host.backlog(to)
-    }
-
     fn connect(&mut self, to: NodeId) -> Option<ConnId> {
         self.host.connect(to)
     }
 
     fn peer(&mut self, conn: ConnId) -> Option<NodeId> {
         self.host.peer(conn)
+    }
+
+    fn machine(&mut self) -> Option<&mut dyn reprise::Machine> {
+        self.host.machine()
+    }
+}
+
+impl<S: InjectedBug> FlowControl for InterceptingHost<'_, S> {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.in_place_of(bytes).iter().for_each(|bytes| self.host.send_expedited(to, bytes));
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.bug.set_reading(self.host, conn, reading);
+    }
+
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.host.backlog(to)
     }
 
     fn unsent(&mut self, conn: ConnId) -> usize {
@@ -361,10 +367,6 @@ impl<S: InjectedBug> Host for InterceptingHost<'_, S> {
 
     fn is_delivering(&mut self) -> bool {
         S::SEES_UNSENT && self.host.is_delivering()
-    }
-
-    fn machine(&mut self) -> Option<&mut dyn reprise::Machine> {
-        self.host.machine()
     }
 }
 

@@ -8,8 +8,8 @@ use crate::os::socket::{Listener, Source};
 use crate::os::workers::Workers;
 use crate::os::{EXIT_TO_RESTART, SeatFile, Setup};
 use crate::{
-    ConnId, CutOff, Disk, DiskError, Event, File, Host, Instant, Instruments, Job, JobHost, Level,
-    NodeId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, Event, File, FlowControl, Host, Instant, Instruments, Job,
+    JobHost, Level, NodeId, Span, TimerId, WallTime,
 };
 use mio::{Registry, Waker};
 use rustix::rand::{GetRandomFlags, getrandom};
@@ -83,14 +83,6 @@ impl Host for RealHost {
         self.outbound.send(to, bytes, false);
     }
 
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
-        self.outbound.send(to, bytes, true);
-    }
-
-    fn backlog(&mut self, to: NodeId) -> usize {
-        self.outbound.backlog(to)
-    }
-
     fn connect(&mut self, to: NodeId) -> Option<ConnId> {
         Some(self.clients.connect(to, &self.outbound, &self.registry))
     }
@@ -103,52 +95,8 @@ impl Host for RealHost {
         self.clients.write(conn, bytes);
     }
 
-    fn unsent(&mut self, conn: ConnId) -> usize {
-        self.clients.unsent(conn)
-    }
-
-    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
-        self.clients.watch_unsent(conn, bytes);
-    }
-
-    fn raise_unsent_max(&mut self, bytes: usize) {
-        self.clients.output_bytes_max = self.clients.output_bytes_max.max(bytes);
-    }
-
-    fn is_short_of_unsent_room(&mut self) -> bool {
-        self.clients.is_short_of_room()
-    }
-
-    fn set_answering(&mut self, conn: ConnId, answering: bool) {
-        self.clients.set_answering(conn, answering);
-    }
-
-    fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        self.clients.set_reading(conn, reading);
-    }
-
-    fn set_accepting(&mut self, accepting: bool) {
-        self.clients.is_accepting = accepting;
-    }
-
-    fn is_silent(&mut self, conn: ConnId) -> bool {
-        self.clients.is_silent(conn)
-    }
-
     fn close(&mut self, conn: ConnId) {
         self.clients.close(conn);
-    }
-
-    fn silent_for(&mut self, conn: ConnId) -> Span {
-        self.clients.silent_for(conn)
-    }
-
-    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
-        self.clients.why_cut_off(conn)
-    }
-
-    fn is_delivering(&mut self) -> bool {
-        self.clients.is_delivering()
     }
 
     fn disk(&mut self) -> Arc<dyn Disk> {
@@ -192,6 +140,60 @@ impl Host for RealHost {
 
     fn machine(&mut self) -> Option<&mut dyn crate::Machine> {
         None
+    }
+}
+
+impl FlowControl for RealHost {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.outbound.send(to, bytes, true);
+    }
+
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.outbound.backlog(to)
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        self.clients.unsent(conn)
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        self.clients.watch_unsent(conn, bytes);
+    }
+
+    fn raise_unsent_max(&mut self, bytes: usize) {
+        self.clients.output_bytes_max = self.clients.output_bytes_max.max(bytes);
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.clients.is_short_of_room()
+    }
+
+    fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        self.clients.set_answering(conn, answering);
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        self.clients.set_reading(conn, reading);
+    }
+
+    fn set_accepting(&mut self, accepting: bool) {
+        self.clients.is_accepting = accepting;
+    }
+
+    fn is_silent(&mut self, conn: ConnId) -> bool {
+        self.clients.is_silent(conn)
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.clients.silent_for(conn)
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.clients.why_cut_off(conn)
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.clients.is_delivering()
     }
 }
 

@@ -110,12 +110,14 @@ pub trait System: Sized {
 
     /// Asked whenever the calm has been lengthened: whether the system may rightly be waiting for the last
     /// step that was allowed to lose data. The operator then repeats that, once.
+    #[doc(hidden)]
     fn awaits_recovery(&self, _world: &dyn Inspector) -> bool {
         false
     }
 
     /// Asked while a node has outlasted [`Machines::kill_after`]: whether SIGKILL is put off. It must stop
     /// asking in the end.
+    #[doc(hidden)]
     fn awaits_stop(&self, _world: &dyn Inspector, _node: NodeId) -> bool {
         false
     }
@@ -123,6 +125,7 @@ pub trait System: Sized {
     /// Asked each time that the liveness deadline comes: by how much to lengthen the calm, for a
     /// system that may only be slow and has no measure of its progress. It must stop asking in the
     /// end. The plan's load does not go on meanwhile.
+    #[doc(hidden)]
     fn lengthen_calm(&mut self, _world: &dyn Inspector) -> Option<reprise_host::Span> {
         None
     }

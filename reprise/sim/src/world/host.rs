@@ -11,8 +11,8 @@ use crate::luck::{Latency, Purpose};
 use crate::run::Checks;
 use crate::{Observation, Rng, afterlife};
 use reprise_host::{
-    ConnId, CutOff, Disk, DiskError, File, Host, Instant, Instruments, Job, JobHost, Level,
-    Machine, NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
+    ConnId, CutOff, Disk, DiskError, File, FlowControl, Host, Instant, Instruments, Job, JobHost,
+    Level, Machine, NodeId, Party, Site, SocketId, Span, TimerId, WallTime,
 };
 use reprise_plan::{Actor, Effect, Note, Violation};
 use std::any::Any;
@@ -305,15 +305,6 @@ impl Host for Context<'_, '_> {
         self.send_message(to, bytes, false);
     }
 
-    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
-        self.send_message(to, bytes, true);
-    }
-
-    /// Nothing leaves a killed handler, so a loop that sends until the link is full must end.
-    fn backlog(&mut self, to: NodeId) -> usize {
-        self.world.backlog(self.node, to) + self.world.machine(self.node).dead_backlog
-    }
-
     fn connect(&mut self, to: NodeId) -> Option<ConnId> {
         let from = self.node;
         assert!(to != from && to.0 < self.world.node_count, "{from} cannot connect to {to}");
@@ -335,56 +326,6 @@ impl Host for Context<'_, '_> {
             (_, Some(Actor::Node(peer))) => Some(self.world.identity(peer)),
             _ => None,
         }
-    }
-
-    fn unsent(&mut self, conn: ConnId) -> usize {
-        match (self.dead_connection(conn), self.own_client(conn)) {
-            (Some(dead), _) => dead.unsent,
-            (_, Some(conn)) => self.world.unsent_to_client(conn),
-            _ => self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket)),
-        }
-    }
-
-    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
-        if let Some(conn) = self.own_client(conn) {
-            self.world.watch_unsent(conn, bytes);
-        } else if let Some(socket) = self.own_socket(conn) {
-            self.world.watch_socket(socket, bytes);
-        }
-    }
-
-    fn raise_unsent_max(&mut self, bytes: usize) {
-        self.world.raise_unsent_max(self.node, bytes);
-    }
-
-    fn is_short_of_unsent_room(&mut self) -> bool {
-        self.world.is_short_of_unsent_room(self.node)
-    }
-
-    fn set_answering(&mut self, conn: ConnId, answering: bool) {
-        if let Some(conn) = self.own_client(conn) {
-            self.world.set_answering(conn, answering);
-        }
-    }
-
-    fn set_accepting(&mut self, accepting: bool) {
-        self.world.set_accepting(self.node, accepting);
-    }
-
-    fn is_silent(&mut self, conn: ConnId) -> bool {
-        self.own_client(conn).is_some_and(|conn| self.world.is_silent(conn))
-    }
-
-    fn silent_for(&mut self, conn: ConnId) -> Span {
-        self.own_client(conn).map_or(Span::ZERO, |conn| self.world.silent_for(conn))
-    }
-
-    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
-        self.world.why_cut_off(conn.0)
-    }
-
-    fn is_delivering(&mut self) -> bool {
-        self.world.is_delivering(self.node)
     }
 
     fn machine(&mut self) -> Option<&mut dyn Machine> {
@@ -409,21 +350,6 @@ impl Host for Context<'_, '_> {
             self.send_to_client(conn, Flow::Bytes, digest, bytes);
         } else if let Some(socket) = self.own_socket(conn) {
             self.world.write_traced(socket, bytes);
-        }
-    }
-
-    fn set_reading(&mut self, conn: ConnId, reading: bool) {
-        if !self.step() {
-            return;
-        }
-        if let Some(socket) = self.own_socket(conn) {
-            self.world.recorder.digest.add(conn.0 << 1 | u64::from(reading));
-            self.world.set_socket_reading(socket, reading);
-        } else if let Some(client) = self.world.client_of(conn.0, self.node) {
-            let (word, verb) =
-                (conn.0 << 1 | u64::from(reading), if reading { "resume" } else { "stop" });
-            self.world.recorder.call(b'p', word, || format!("{verb} reading from c{client}"));
-            self.world.set_reading(conn.0 as u32, reading, self.local_time());
         }
     }
 
@@ -484,6 +410,83 @@ impl Host for Context<'_, '_> {
             self.world.machine(self.node).has_exited = true;
             self.world.mark_dying(self.node, || format!("exit: {reason}"));
             self.world.schedule(self.local_time(), Due::Kill { node: self.node, fault: None });
+        }
+    }
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl FlowControl for Context<'_, '_> {
+    fn send_expedited(&mut self, to: NodeId, bytes: &[u8]) {
+        self.send_message(to, bytes, true);
+    }
+
+    /// Nothing leaves a killed handler, so a loop that sends until the link is full must end.
+    fn backlog(&mut self, to: NodeId) -> usize {
+        self.world.backlog(self.node, to) + self.world.machine(self.node).dead_backlog
+    }
+
+    fn unsent(&mut self, conn: ConnId) -> usize {
+        match (self.dead_connection(conn), self.own_client(conn)) {
+            (Some(dead), _) => dead.unsent,
+            (_, Some(conn)) => self.world.unsent_to_client(conn),
+            _ => self.own_socket(conn).map_or(0, |socket| self.world.unsent_bytes(socket)),
+        }
+    }
+
+    fn watch_unsent(&mut self, conn: ConnId, bytes: usize) {
+        if let Some(conn) = self.own_client(conn) {
+            self.world.watch_unsent(conn, bytes);
+        } else if let Some(socket) = self.own_socket(conn) {
+            self.world.watch_socket(socket, bytes);
+        }
+    }
+
+    fn raise_unsent_max(&mut self, bytes: usize) {
+        self.world.raise_unsent_max(self.node, bytes);
+    }
+
+    fn is_short_of_unsent_room(&mut self) -> bool {
+        self.world.is_short_of_unsent_room(self.node)
+    }
+
+    fn set_answering(&mut self, conn: ConnId, answering: bool) {
+        if let Some(conn) = self.own_client(conn) {
+            self.world.set_answering(conn, answering);
+        }
+    }
+
+    fn set_accepting(&mut self, accepting: bool) {
+        self.world.set_accepting(self.node, accepting);
+    }
+
+    fn is_silent(&mut self, conn: ConnId) -> bool {
+        self.own_client(conn).is_some_and(|conn| self.world.is_silent(conn))
+    }
+
+    fn silent_for(&mut self, conn: ConnId) -> Span {
+        self.own_client(conn).map_or(Span::ZERO, |conn| self.world.silent_for(conn))
+    }
+
+    fn why_cut_off(&mut self, conn: ConnId) -> Option<CutOff> {
+        self.world.why_cut_off(conn.0)
+    }
+
+    fn is_delivering(&mut self) -> bool {
+        self.world.is_delivering(self.node)
+    }
+
+    fn set_reading(&mut self, conn: ConnId, reading: bool) {
+        if !self.step() {
+            return;
+        }
+        if let Some(socket) = self.own_socket(conn) {
+            self.world.recorder.digest.add(conn.0 << 1 | u64::from(reading));
+            self.world.set_socket_reading(socket, reading);
+        } else if let Some(client) = self.world.client_of(conn.0, self.node) {
+            let (word, verb) =
+                (conn.0 << 1 | u64::from(reading), if reading { "resume" } else { "stop" });
+            self.world.recorder.call(b'p', word, || format!("{verb} reading from c{client}"));
+            self.world.set_reading(conn.0 as u32, reading, self.local_time());
         }
     }
 }

@@ -29,11 +29,16 @@ fn trial(name: String, test: impl FnOnce() + Send + 'static) -> Trial {
 
 /// A method with a default could be a stub in one host, and one that no story calls could differ.
 fn every_method_is_required_and_played() {
-    let source = include_str!("../../../host/src/host.rs");
-    let (_, rest) = source.split_once("pub trait Host").unwrap();
-    let (methods, _) = rest.split_once("\n}").unwrap();
-    let methods: Vec<&str> = methods.split("\n    fn ").skip(1).collect();
-    assert!(methods.len() > 20);
+    let traits = [
+        (include_str!("../../../host/src/host.rs"), "pub trait Host"),
+        (include_str!("../../../host/src/flow_control.rs"), "pub trait FlowControl"),
+    ];
+    let methods = Vec::from_iter(traits.into_iter().flat_map(|(source, heading)| {
+        let (_, rest) = source.split_once(heading).unwrap();
+        let (methods, _) = rest.split_once("\n}").unwrap();
+        methods.split("\n    fn ").skip(1)
+    }));
+    assert!(methods.len() > 25);
     for method in methods {
         let (name, _) = method.split_once('(').unwrap();
         let ending = method.chars().find(|it| matches!(it, ';' | '{'));
