@@ -16,6 +16,9 @@ const COMMIT: &str = "9fe8da5a";
 const PINNED: [&str; 4] = ["chainkv", "examples/raft", "examples/omnipaxos", "zoo"];
 /// The benchmark's own folder comes from the working tree, so that bugs can be added to it.
 const BENCHMARK: &str = "zoo/benchmark";
+/// The compiler's counts come from the working tree too. They name the simulator's functions, and in the
+/// way that today's driver has them named, so that commit's would leave every build unoptimised.
+const COUNTS: &str = "reprise.profdata";
 /// Each system's folder of bugs, and its package.
 pub const SYSTEMS: [(&str, &str); 3] =
     [("chainkv", "chainkv-sim"), ("raft", "raft-example"), ("omnipaxos", "omnipaxos-example")];
@@ -64,7 +67,8 @@ pub fn make() -> Result<PathBuf> {
 }
 
 fn is_pinned(file: &Path) -> bool {
-    PINNED.iter().any(|folder| file.starts_with(folder)) && !file.starts_with(BENCHMARK)
+    let is_the_testers = file.starts_with(BENCHMARK) || file.ends_with(COUNTS);
+    PINNED.iter().any(|folder| file.starts_with(folder)) && !is_the_testers
 }
 
 /// The files that git tracks or would not ignore.
@@ -76,7 +80,10 @@ fn working_files() -> Result<Vec<PathBuf>> {
 
 fn extract_pinned_files(tree: &Path) -> Result<()> {
     let mut archive = Command::new("git");
-    archive.args(["archive", COMMIT]).args(PINNED).arg(format!(":!{BENCHMARK}"));
+    archive
+        .args(["archive", COMMIT])
+        .args(PINNED)
+        .args([format!(":!{BENCHMARK}"), format!(":!*/{COUNTS}")]);
     let mut archive = archive.stdout(Stdio::piped()).spawn().context("cannot start git")?;
     let mut extract = Command::new("tar");
     extract.arg("--extract").current_dir(tree).stdin(archive.stdout.take().expect("it is piped"));

@@ -7,6 +7,7 @@ mod eras;
 pub mod history;
 pub mod registers;
 pub mod replicas;
+mod synced_files;
 
 pub use agreement::Agreement;
 pub use calls::Calls;

@@ -5,8 +5,8 @@
 //! [`System::state_hash`](crate::System::state_hash). To check [`DURABLE_WRITES`], use
 //! [`DurableWrites`], or [`RegisterClients::expecting_copies`](crate::registers::RegisterClients::expecting_copies).
 
+use super::synced_files::{SoughtValue, SyncedFiles};
 use crate::Inspector;
-use memchr::memmem;
 use reprise_host::NodeId;
 use reprise_plan::Violation;
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ pub struct DurableWrites {
 }
 
 struct Write {
-    bytes: Vec<u8>,
+    value: SoughtValue,
     /// The events in which it was sent, and in which a client first knew of its effect.
     sent: u64,
     confirmed: Option<u64>,
@@ -47,36 +47,17 @@ struct Write {
     stored: Option<u64>,
 }
 
-#[derive(Clone, Default)]
-struct SyncedFiles {
-    generation: Option<u64>,
-    files: Vec<(String, Vec<u8>)>,
-}
-
-impl SyncedFiles {
-    fn hold(&mut self, world: &dyn Inspector, node: NodeId, write: &Write) -> bool {
-        let generation = Some(world.durable_generation(node));
-        if std::mem::replace(&mut self.generation, generation) != generation {
-            self.files = world.durable_files(node).into_iter().map(|it| (it, Vec::new())).collect();
-        }
-        for (name, bytes) in &mut self.files {
-            world.read_durable(node, name, bytes.len() as u64, bytes);
-        }
-        self.files.iter().any(|file| memmem::rfind(&file.1, &write.bytes).is_some())
-    }
-}
-
 impl DurableWrites {
     /// Expects each write on `copies` of this many nodes.
     pub fn new(nodes: u8, copies: u8) -> DurableWrites {
-        let disks = vec![SyncedFiles::default(); nodes.into()];
+        let disks = (0..nodes).map(NodeId).map(SyncedFiles::of).collect();
         DurableWrites { copies: copies.into(), keys: BTreeMap::new(), disks }
     }
 
     /// A client has sent a write of these bytes.
     pub fn sent(&mut self, world: &dyn Inspector, key: u32, bytes: &[u8]) {
         let write = Write {
-            bytes: bytes.into(),
+            value: SoughtValue::new(bytes),
             sent: world.event_number(),
             confirmed: None,
             stored: None,
@@ -86,7 +67,7 @@ impl DurableWrites {
 
     /// That write has had no effect, and never will.
     pub fn refused(&mut self, key: u32, bytes: &[u8]) {
-        self.keys.entry(key).or_default().retain(|write| write.bytes != bytes);
+        self.keys.entry(key).or_default().retain(|write| write.value.bytes() != bytes);
     }
 
     /// That write was acknowledged, or a client has read its value. Checks that it is on the disks.
@@ -97,7 +78,7 @@ impl DurableWrites {
         bytes: &[u8],
     ) -> Result<(), Violation> {
         let writes = self.keys.entry(key).or_default();
-        let is_news = |it: &&mut Write| it.confirmed.is_none() && it.bytes == bytes;
+        let is_news = |it: &&mut Write| it.confirmed.is_none() && it.value.bytes() == bytes;
         let Some(write) = writes.iter_mut().find(is_news) else { return Ok(()) };
         write.confirmed = Some(world.event_number());
         let sent = write.sent;
@@ -114,11 +95,10 @@ impl DurableWrites {
     /// An unanswered write stays in a log for ever, and must not stand in for all that follow it.
     fn note_stored(&mut self, world: &dyn Inspector, key: u32) {
         let most = self.copies.max(self.disks.len() / 2 + 1);
+        self.disks.iter_mut().for_each(|disk| disk.catch_up(world));
         let writes = self.keys.entry(key).or_default().iter_mut();
         for write in writes.filter(|it| it.confirmed.or(it.stored).is_none()) {
-            let disks = (0..).map(NodeId).zip(&mut self.disks);
-            let copies: usize =
-                disks.map(|(node, it)| usize::from(it.hold(world, node, write))).sum();
+            let copies = self.disks.iter().filter(|disk| disk.holds(&mut write.value)).count();
             write.stored = (copies >= most).then(|| world.event_number());
         }
     }
@@ -129,24 +109,30 @@ impl DurableWrites {
         key: u32,
         symptom: &str,
     ) -> Result<(), Violation> {
-        let writes = &self.keys[&key];
+        let writes = self.keys.get_mut(&key).expect("it has been written");
         let latest = writes.iter().filter_map(|it| Some((it.confirmed?, it.sent))).max();
         let Some((confirmed, sent)) = latest.filter(|_| world.allowed_losses().is_empty()) else {
             return Ok(());
         };
         let (mut copies, mut nodes, mut rests_on_doubt) = (0, Vec::new(), false);
-        // A search that fails reads everything, so the likeliest go first.
-        let with = |known| writes.iter().rev().filter(move |it| it.confirmed.is_some() == known);
         for (node, disk) in (0..).map(NodeId).zip(&mut self.disks) {
             if world.damage().iter().any(|damage| damage.node == node) {
                 copies += 1;
-            } else if let Some(held) =
-                with(true).chain(with(false)).find(|it| disk.hold(world, node, it))
-            {
-                copies += 1;
-                rests_on_doubt |= held.confirmed.is_none();
             } else {
-                nodes.push(node);
+                disk.catch_up(world);
+                let mut holds_one = |is_confirmed| {
+                    let mut writes = writes.iter_mut().rev();
+                    writes.any(|it| {
+                        it.confirmed.is_some() == is_confirmed && disk.holds(&mut it.value)
+                    })
+                };
+                if holds_one(true) {
+                    copies += 1;
+                } else if holds_one(false) {
+                    (copies, rests_on_doubt) = (copies + 1, true);
+                } else {
+                    nodes.push(node);
+                }
             }
             if copies >= self.copies {
                 if rests_on_doubt {

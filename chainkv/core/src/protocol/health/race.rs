@@ -146,7 +146,8 @@ impl Race {
             return false;
         }
         let round_trip_max = self.round_trip_max() / divisor;
-        self.is_left_out(|link| exceeds(round_trip_max, self.losses_max() / divisor, link))
+        let losses_max = self.losses_max() / divisor;
+        self.is_left_out(|link| exceeds(round_trip_max, losses_max, link))
     }
 
     /// The peers to which this node's messages take so much longer than is usual that they may be in a queue.
@@ -228,11 +229,25 @@ impl Race {
 type Link = (NodeId, NodeId);
 
 /// The worst link of the best chain, by one measure.
-fn usual_of_links<T: Ord + Default>(measure: impl Fn(Link) -> Option<T>) -> Option<T> {
-    let worst = |chain| {
-        links_in(chain).try_fold(T::default(), |worst, link| Some(worst.max(measure(link)?)))
-    };
-    possible_chains().filter_map(worst).min()
+fn usual_of_links<T: Ord + Copy>(measure: impl Fn(Link) -> Option<T>) -> Option<T> {
+    // A longer chain has all the links of a shorter one, so the best has three nodes.
+    const { assert!(MAJORITY == 3) };
+    let mut measures = [[None; NODES]; NODES];
+    let mut best: Option<T> = None;
+    for last in 0..NODES {
+        for middle in 0..last {
+            measures[middle][last] = measure((NodeId(middle as u8), NodeId(last as u8)));
+            for first in 0..middle {
+                let links =
+                    [measures[first][middle], measures[first][last], measures[middle][last]];
+                if let [Some(one), Some(other), Some(third)] = links {
+                    let worst = one.max(other).max(third);
+                    best = Some(best.map_or(worst, |best| best.min(worst)));
+                }
+            }
+        }
+    }
+    best
 }
 
 /// Of the sets of nodes whose links are all good, the one with most that are `fit`, then the largest, and
