@@ -100,6 +100,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Precedents and abstract states](precedents-and-states.md)
 - [Sequels and twists](sequels-and-twists.md), and other ways to make a plan
+- [Where a hunt's time goes](where-a-hunts-time-goes.md), and whether other shares would find more
 - [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
