@@ -1,5 +1,6 @@
 //! A replicated ledger: `ledger ID ADDRESS...`, with one address for each member.
 
+mod file;
 mod store;
 
 use axum::{
@@ -16,7 +17,8 @@ use openraft::raft::*;
 use openraft::{BasicNode, Config, SnapshotPolicy};
 use reprise_host::buggify;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use std::{collections::BTreeMap, io::Cursor, sync::Arc, time::Duration};
+use std::os::unix::process::CommandExt;
+use std::{collections::BTreeMap, io::Cursor, process::Command, sync::Arc, time::Duration};
 use store::Store;
 use tokio::time::timeout;
 
@@ -129,6 +131,25 @@ async fn balances(State(app): State<App>) -> Reply<Vec<i64>> {
     app.store.balances().map(Json).map_err(unavailable)
 }
 
+/// Logs each change of role, and ends the process when Raft stops.
+async fn follow(raft: openraft::Raft<Types>) {
+    let mut metrics = raft.server_metrics();
+    while metrics.changed().await.is_ok() {
+        let now = metrics.borrow().clone();
+        tracing::info!("became {:?} with vote {}", now.state, now.vote);
+    }
+    // In openraft 0.9, a leader's stream to a peer ends when it meets a higher vote. If the leader
+    // gives it a snapshot before it hears of that, it stops with this error. No data is harmed.
+    let state = raft.metrics().borrow().running_state.clone();
+    if state.is_err_and(|error| error.to_string().contains("replication channel closed")) {
+        tracing::warn!("starting again");
+        let error = Command::new("/proc/self/exe").args(std::env::args_os().skip(1)).exec();
+        tracing::error!("cannot start again: {error}");
+    }
+    tracing::error!("raft has stopped");
+    std::process::exit(1);
+}
+
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let filter = std::env::var("RUST_LOG").unwrap_or("warn,ledger=info".into());
@@ -160,15 +181,7 @@ async fn main() -> anyhow::Result<()> {
         raft.initialize(members).await?;
     }
 
-    let mut metrics = raft.server_metrics();
-    tokio::spawn(async move {
-        while metrics.changed().await.is_ok() {
-            let now = metrics.borrow().clone();
-            tracing::info!("became {:?} with vote {}", now.state, now.vote);
-        }
-        tracing::error!("raft has stopped");
-        std::process::exit(1);
-    });
+    tokio::spawn(follow(raft.clone()));
 
     let router =
         Router::new()

@@ -1,6 +1,6 @@
 //! Raft's log and the accounts, in one redb database.
 
-use crate::{Outcome, Transfer, Types};
+use crate::{Outcome, Transfer, Types, file::DatabaseFile};
 use openraft::storage::{LogFlushed, RaftLogStorage, RaftStateMachine};
 use openraft::*;
 use redb::{Database, Durability, ReadableTable, TableDefinition, WriteTransaction};
@@ -69,8 +69,10 @@ fn move_money(txn: &WriteTransaction, t: &Transfer) -> anyhow::Result<bool> {
 
 impl Store {
     pub fn open(path: &str) -> anyhow::Result<Store> {
+        let mut builder = Database::builder();
         // In redb's default format, a power cut during repair can leave a damaged allocator.
-        let db = Database::builder().create_with_file_format_v3(true).create(path)?;
+        builder.create_with_file_format_v3(true);
+        let db = builder.create_with_backend(DatabaseFile::open(path)?)?;
         let txn = db.begin_write()?;
         txn.open_table(LOG)?;
         txn.open_table(META)?;
