@@ -27,8 +27,10 @@ enum { REPRISE_SOMETIMES_, REPRISE_BUGGIFY_, REPRISE_ALWAYS_, REPRISE_MARGIN_ };
 
 /* Outside the simulator this gives a negative number. It leaves errno alone. */
 static __inline__ long reprise_call(long verb, const struct reprise_hook *hook, unsigned long value) {
-    long answer = 0x7e5703;
-    __asm__ volatile("syscall" : "+a"(answer) : "D"(verb), "S"(hook), "d"(value) : "rcx", "r11", "memory");
+    long answer;
+    /* By the number just before the call, the simulator can tell that it is no way out of a loop. */
+    __asm__ volatile("{movl $0x7e5703, %%eax|mov eax, 0x7e5703}\n\tsyscall"
+                     : "=&a"(answer) : "D"(verb), "S"(hook), "d"(value) : "rcx", "r11", "memory");
     return answer;
 }
 

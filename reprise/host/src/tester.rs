@@ -103,8 +103,11 @@ mod calling {
         // SAFETY: the simulator only reads `raw` and its texts, and Linux knows no such call.
         unsafe {
             core::arch::asm!(
+                // By the number just before the call, the simulator can tell a hook in a loop's code.
+                "mov eax, {number}",
                 "syscall",
-                inlateout("rax") i64::from(HOOK_CALL) => answer,
+                number = const HOOK_CALL,
+                out("rax") answer,
                 in("rdi") verb as u64, in("rsi") &raw const raw, in("rdx") value,
                 out("rcx") _, out("r11") _,
             );

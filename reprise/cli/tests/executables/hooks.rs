@@ -212,3 +212,40 @@ fn few_variations_tell_a_fix_behind_a_site_from_a_looser_or_deleted_invariant() 
     let verified = run(&workdir, 0, &verify);
     assert!(number(&verified["before"]["failed"]) >= 8, "{verified:#}");
 }
+
+/// A node of hooked_loops.c, which runs the function with this name.
+fn looping(function: &str, rest: &str) -> Workdir {
+    let workdir = Workdir::new();
+    workdir.write("reprise.h", include_str!("../../../host/hooks/reprise.h"));
+    let options =
+        ["-O2", "-DREPRISE_HOOKS", &format!("-DLOOP={function}"), "-pthread", "-o", "node"];
+    compile_source(&workdir, include_str!("hooked_loops.c"), &options);
+    let profile = "[profile]\nduration = '2s'\ncalm = '2s'\nonly_faults = []";
+    workdir.write("reprise.toml", &format!("[[node]]\nprogram = './node'\n{rest}\n{profile}"));
+    workdir
+}
+
+#[test]
+fn an_endless_loop_is_a_hang_although_it_has_hooks() {
+    for function in ["count_for_ever", "count_beside_a_timer", "follow_a_ring", "await_a_site"] {
+        let violation = run(&looping(function, ""), 1, "replay 1")["violation"].take();
+        assert_eq!(violation["property"], "program_hang", "{function}");
+        assert_eq!(violation["symptom"], format!("in {function}"));
+    }
+}
+
+#[test]
+fn a_loop_with_hooks_that_may_never_end_is_no_pass() {
+    let error = run(&looping("poll_beside_a_timer", ""), 2, "replay 1").to_string();
+    assert!(error.contains("still computing"), "{error}");
+}
+
+#[test]
+fn a_loop_with_hooks_is_no_hang_if_it_ends_or_only_a_site_keeps_it_going() {
+    let replay = run(&looping("check_many_records", ""), 0, "replay 1");
+    assert_eq!(replay["simulated_seconds"], 4.0);
+
+    let workdir = looping("retry_while_told", "");
+    workdir.write("long.story", "wait 1s\nbuggify attempt.fails all\nwait 3s");
+    run(&workdir, 0, "test long.story --seeds 0..1");
+}

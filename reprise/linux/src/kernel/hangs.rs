@@ -2,8 +2,8 @@
 //!
 //! No amount of work shows that a loop is endless, so a hang needs evidence: the code has no way
 //! out, or the whole process comes back to a state that it has been in. A thread is examined at
-//! fixed counts of its turns, so every machine finds the same. `journal/hangs-by-evidence.md` has the
-//! rules that were rejected.
+//! fixed counts of its turns, so every machine finds the same. Production has no hooks, so here a hook
+//! is no system call, unless it fires. `journal/hangs-by-evidence.md` has the rules that were rejected.
 
 use super::polling::Polling;
 use super::scheduler::{ENDLESS_LOOP_MAX, TIME_SLICE, TURNS_PER_SLICE};
@@ -101,7 +101,7 @@ impl Kernel {
     /// The current thread's stack from the frame that holds a loop. Tail calls can spread a loop
     /// over several functions, so it goes by the first of their names.
     fn stack_of_loop(&self, depth: usize, instructions: &[u64]) -> Stack {
-        let mut stack = self.stack(self.current);
+        let mut stack = self.stack_of_computation();
         let depth = depth.min(stack.frames.len().saturating_sub(1));
         stack.frames.drain(..depth);
         let file = self.frames(self.current).nth(depth).map(|(module, _)| module.base);
@@ -252,6 +252,7 @@ impl Running<'_> {
                     self.thread().registers.rax = 0;
                     return Ok(());
                 }
+                Exit::Syscall if self.thread().is_at_hook() => return self.stride_over_hook(),
                 Exit::Turns | Exit::Countdown if exit == stride.exit() => return Ok(()),
                 Exit::Fault { signal: libc::SIGILL, .. }
                     if matches!(

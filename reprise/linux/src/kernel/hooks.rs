@@ -2,6 +2,7 @@
 
 use super::{Answer, Running, unsupported};
 use crate::Writer;
+use crate::sys::switch::Exit;
 use reprise_host::tester::{HookKind, RawHook, Verb};
 use reprise_host::{Host, NodeId};
 
@@ -64,7 +65,24 @@ impl Running<'_> {
         let call =
             HookCall { verb, kind, name, file, line, condition, value, is_first, machine, writer };
         let answer_hook = self.image.answer_hook;
-        Ok(answer_hook(&call, self.host).into())
+        let fires = answer_hook(&call, self.host);
+        if fires {
+            // A loop may go on for as long as a site fires, and that is the tester's doing.
+            let computation = &mut self.thread().computation;
+            computation.end_silence();
+            computation.polling.note_call();
+        }
+        Ok(fires.into())
+    }
+
+    /// Answers the hook that a watched thread has reached. Fails with an exit if the watch must end.
+    pub(super) fn stride_over_hook(&mut self) -> Result<(), Exit> {
+        let registers = &self.thread().registers;
+        let (verb, address, value) = (registers.rdi, registers.rsi, registers.rdx);
+        // A malformed call has no effect, and is reported when it is made again.
+        let fires = self.hook(verb, address, value).or(Err(Exit::Syscall))?;
+        self.thread().registers.rax = fires;
+        if fires == 0 { Ok(()) } else { Err(Exit::Countdown) }
     }
 
     fn hook_text(&self, address: u64, length: u64) -> Option<String> {

@@ -208,6 +208,10 @@ impl Thread {
         self.registers.rax == libc::SYS_sched_yield as u64
     }
 
+    fn is_at_hook(&self) -> bool {
+        self.registers.rax as u32 == reprise_host::tester::HOOK_CALL
+    }
+
     /// Its integer registers and the address of its instruction.
     pub fn general_registers(&mut self) -> [u64; 17] {
         let [registers @ .., _flags] = self.registers.in_signal_order().map(|it| *it);

@@ -26,6 +26,8 @@ const SLICES_PER_INCREASE: u64 = 32;
 /// So many turns of loops, with no system call between them, are a time slice too. Each then takes
 /// under a nanosecond, so that computing is seldom slower than on a real machine.
 pub(super) const TURNS_PER_SLICE: u64 = 1 << 18;
+/// So are so many hooks in a row, since a loop may have nothing else that is counted.
+const HOOKS_PER_SLICE: u64 = TIME_SLICE / SYSTEM_CALL_WORK;
 
 /// An endless loop is a hang after this many nanoseconds, in which another thread may yet end the process.
 pub(super) const ENDLESS_LOOP_MAX: u64 = 1_000_000_000;
@@ -188,13 +190,19 @@ impl Running<'_> {
             self.thread().call.is_some() || std::mem::take(&mut self.thread().is_before_call);
         let mut has_waited = self.thread().call.is_some();
         self.arena.processor.allow_turns(TURNS_PER_SLICE);
+        // Its hooks in a row that have not fired, and what the last of them left of the slice.
+        let (mut hooks, mut slice_after_hook) = (0, None);
         loop {
             if in_call {
-                self.arena.processor.allow_turns(TURNS_PER_SLICE);
-                let thread = self.thread();
-                thread.computation.end_silence();
-                if !thread.is_yielding() {
-                    thread.computation.polling.note_call();
+                let is_hook = self.thread().is_at_hook();
+                let follows_hook = slice_after_hook == Some(self.scheduler.slice);
+                if !is_hook {
+                    self.arena.processor.allow_turns(TURNS_PER_SLICE);
+                    let thread = self.thread();
+                    thread.computation.end_silence();
+                    if !thread.is_yielding() {
+                        thread.computation.polling.note_call();
+                    }
                 }
                 self.note_activity();
                 let goes_on = self.system_call();
@@ -203,7 +211,11 @@ impl Running<'_> {
                 if !goes_on || self.is_halted {
                     return false;
                 }
-                self.scheduler.slice -= 1;
+                let is_silent = is_hook && self.thread().registers.rax == 0;
+                let goes_on_computing = is_silent && follows_hook;
+                self.scheduler.slice -= u64::from(!goes_on_computing);
+                hooks = if goes_on_computing { hooks + 1 } else { 0 };
+                slice_after_hook = is_silent.then_some(self.scheduler.slice);
                 self.scheduler.until_fault -= 1;
                 if std::mem::take(&mut has_waited) && self.wakes_late() {
                     return false;
@@ -230,7 +242,10 @@ impl Running<'_> {
                 self.set_traps();
             }
             let now = self.clock.monotonic;
-            let mut exit = if self.thread().computation.is_spin_suspect {
+            let mut exit = if hooks == HOOKS_PER_SLICE {
+                hooks = 0;
+                Exit::Turns
+            } else if self.thread().computation.is_spin_suspect {
                 let exit = self.check_spin_for_hang();
                 if self.is_halted {
                     return false;

@@ -18,7 +18,8 @@ const LIBRARY_SOURCES: &str = "/rustc/ /rust/deps/ /usr/include/ /deps/rustix- /
     /deps/socket2- /deps/tokio-1. /deps/parking_lot /deps/lock_api- \
     /deps/libmimalloc- /deps/mimalloc- /deps/tikv-jemalloc";
 const LIBRARY_NAMES: &str = "_ std:: core:: alloc:: rust_ rustix:: mio:: tokio:: parking_lot lock_api:: \
-    pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys";
+    pthread_ abort raise gsignal runtime. runtime/ syscall. internal/ os. sync. net. golang.org/x/sys \
+    reprise_call reprise_host::";
 /// The files that hold virtual machines, and the rest of Go's standard library.
 const INTERPRETERS: [&str; 10] = [
     "libjvm",
@@ -111,13 +112,18 @@ impl Kernel {
 
     /// A thread's stack, from symbols alone.
     pub fn stack(&self, id: ThreadId) -> Stack {
-        self.describe_stack(id, |_, _| Vec::new())
+        self.describe_stack(id, true, |_, _| Vec::new())
+    }
+
+    /// The same for the current thread, if it only computes. A call that it has just made was a hook.
+    pub(super) fn stack_of_computation(&self) -> Stack {
+        self.describe_stack(self.current, false, |_, _| Vec::new())
     }
 
     /// The same with source lines and inlined functions, which is too slow for an untraced run.
     pub fn detailed_stack(&self, id: ThreadId) -> Stack {
         let mut lines = self.debug_info.borrow_mut();
-        self.describe_stack(id, |module, address| {
+        self.describe_stack(id, true, |module, address| {
             let file = module.executable.original;
             let lines = lines.entry(file.as_ptr()).or_insert_with(|| Lines::read(file));
             lines.as_ref().map(|lines| lines.functions_at(address)).unwrap_or_default()
@@ -162,6 +168,7 @@ impl Kernel {
     fn describe_stack(
         &self,
         id: ThreadId,
+        may_be_in_call: bool,
         mut details: impl FnMut(&Module, u64) -> Vec<(Option<String>, Option<String>)>,
     ) -> Stack {
         let mut frames = Vec::new();
@@ -172,7 +179,8 @@ impl Kernel {
             functions.push((Some(executable.function_name(address)), source));
             let is_system = SYSTEM_FILES.iter().any(|start| executable.name.starts_with(start));
             // A static program has its C library's wrappers inside it.
-            let is_wrapper = frames.is_empty()
+            let is_wrapper = may_be_in_call
+                && frames.is_empty()
                 && module
                     .executable
                     .is_after_system_call(self.threads[id].registers.rip - module.base);

@@ -1,13 +1,15 @@
 //! Follows every path through a process's code, to see whether a thread can ever leave a loop.
 
 use super::Kernel;
-use iced_x86::{FlowControl, Instruction, OpKind, Register};
+use crate::sys::switch::SYSCALL_GATE;
+use iced_x86::{Code, FlowControl, Instruction, OpKind, Register};
+use reprise_host::tester::HOOK_CALL;
 use std::collections::BTreeSet;
 
 /// More code than this is taken to have a way out.
 const INSTRUCTIONS_MAX: usize = 10_000;
 
-/// Code that makes no system call, and has no preemption point. Nor has anything that it calls.
+/// Code that has no system call or preemption point, but for hooks. Nor has anything that it calls.
 #[derive(Default)]
 pub(super) struct SilentCode {
     /// Its instructions, apart from those of its callees.
@@ -34,6 +36,9 @@ impl Kernel {
             let [next, target] = [instruction.next_ip(), instruction.near_branch_target()]
                 .map(|it| (it, is_in_callee));
             match instruction.flow_control() {
+                _ if let Some(end) = self.end_of_hook(&instruction) => {
+                    unvisited.push((end, is_in_callee))
+                }
                 FlowControl::Next => unvisited.push(next),
                 FlowControl::ConditionalBranch => unvisited.extend([next, target]),
                 FlowControl::UnconditionalBranch => unvisited.push(target),
@@ -53,6 +58,25 @@ impl Kernel {
             }
         }
         Some(code)
+    }
+
+    /// If an instruction begins a hook's call, by loading its number, where that call returns.
+    fn end_of_hook(&self, load: &Instruction) -> Option<u64> {
+        if (load.code(), load.op0_register()) != (Code::Mov_r32_imm32, Register::EAX)
+            || load.immediate32() != HOOK_CALL
+        {
+            return None;
+        }
+        let mut next = self.instruction_at(load.next_ip());
+        if next.is_jmp_short_or_near() {
+            next = self.instruction_at(next.near_branch_target());
+        }
+        // A stub puts the address to return to in `rcx`, and jumps to the gate.
+        let jump = self.instruction_at(next.next_ip());
+        let is_call = next.code() == Code::Lea_r64_m
+            && jump.is_jmp_near_indirect()
+            && jump.memory_displacement64() == SYSCALL_GATE;
+        is_call.then(|| jump.next_ip())
     }
 
     /// Whether an indirect jump is neither a stub's way to the simulator, nor a `switch` with a case
