@@ -6,43 +6,11 @@
 
 use crate::numbers::{counted, grouped};
 use crate::{CampaignStatus, Finding, Goal, IgnoredFinding, Recheck, Report, Totals};
+use reprise_driver::untested::Reached;
 use reprise_plan::Catalog;
 
 /// A campaign passes only if at least one run in so many came to its final checks.
 const RUNS_PER_WHOLE_RUN_MAX: u64 = 10;
-
-/// Something that may fail in any one run, but that is untested unless it succeeds in some run.
-struct Attempt {
-    /// The starts of the statistics that count those runs.
-    failed: &'static str,
-    succeeded: &'static str,
-    /// What did not happen, before and after the name.
-    words: [&'static str; 2],
-}
-
-const ATTEMPTS: [Attempt; 3] = [
-    Attempt {
-        failed: Catalog::FAILED_STEP,
-        succeeded: Catalog::FINISHED_STEP,
-        words: ["the step", "succeeded, although it began; hunt for longer, correct it"],
-    },
-    Attempt {
-        failed: Catalog::FAILED_STOP,
-        succeeded: Catalog::FINISHED_STOP,
-        words: [
-            "the program",
-            "stopped on SIGTERM, even with no client to wait for; correct it, raise `kill_after`",
-        ],
-    },
-    Attempt {
-        failed: Catalog::UNREAD_KEYS,
-        succeeded: Catalog::READ_KEYS,
-        words: [
-            "a key like",
-            "was read after it was written, so those writes were not checked; have a client read them",
-        ],
-    },
-];
 
 /// What a campaign concludes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -216,15 +184,8 @@ impl WorkDone<'_> {
                 "has tested little, since an ignored failure kept {runs} from being checked to \
                  the end; fix that first, or use a profile that avoids it"
             )
-        } else if let Some(unused) = self.unused_input() {
-            unused
-        } else if let Some(names) = self.missed_assertions() {
-            format!(
-                "had no run in which {names} was reached and true; hunt for longer, change the \
-                 workload, or exempt it with `may_not_reach`"
-            )
-        } else if let Some(what) = self.attempt_that_only_fails() {
-            format!("had no run in which {what}, or exempt it with `may_not_reach`")
+        } else if let Some(lack) = self.reached().lack() {
+            lack
         } else {
             let Recheck { id, backlog, .. } =
                 self.wanted_rechecks().find(|it| it.backlog.runs() > 0)?;
@@ -236,43 +197,13 @@ impl WorkDone<'_> {
         self.rechecks.iter().filter(|it| self.goal.demands_recheck(&it.id))
     }
 
-    /// Names what the runs were given and did not act on, with the line that accepts that.
-    fn unused_input(&self) -> Option<String> {
-        let statistics = self.totals.stats.keys();
-        let unused = statistics.filter_map(|name| name.strip_prefix(Catalog::UNUSED_INPUT));
-        let (names, reasons): (Vec<_>, Vec<_>) = unused
-            .filter_map(|text| text.split_once(": "))
-            .map(|(name, reason)| (name, format!("`{name}` ({reason})")))
-            .unzip();
-        (!names.is_empty()).then(|| {
-            let reasons = reasons.join(" and ");
-            format!("has done without {reasons}; to accept that, add `may_not_reach = {names:?}`")
-        })
-    }
-
-    /// Names the assertions that must be hit, and that no run has hit.
-    fn missed_assertions(&self) -> Option<String> {
-        let WorkDone { catalog, totals, .. } = self;
-        let declared = (catalog.probes.iter().enumerate())
-            .filter(|(_, probe)| catalog.required_probes.contains(&probe.name))
-            .map(|(index, probe)| (probe.name.as_str(), totals.probes.get(index)));
-        let late = (totals.stats.iter())
-            .filter_map(|(name, hits)| Some((name.strip_prefix(Catalog::LATE_PROBE)?, Some(hits))));
-        let missed = declared.chain(late).filter(|(_, hits)| hits.is_none_or(|it| it.total == 0));
-        let names = Vec::from_iter(missed.map(|(name, _)| format!("`{name}`")));
-        (!names.is_empty()).then(|| format!("the assertion {}", names.join(" or ")))
-    }
-
-    /// Names something that keeps failing, so that what follows it has not been tested.
-    fn attempt_that_only_fails(&self) -> Option<String> {
-        let stats = &self.totals.stats;
-        stats.keys().find_map(|statistic| {
-            let (attempt, name) =
-                ATTEMPTS.iter().find_map(|it| Some((it, statistic.strip_prefix(it.failed)?)))?;
-            let has_succeeded = stats.contains_key(&format!("{}{name}", attempt.succeeded));
-            let [before, after] = attempt.words;
-            (!has_succeeded).then(|| format!("{before} `{name}` {after}"))
-        })
+    fn reached(&self) -> Reached<'_> {
+        let Totals { probes, stats, .. } = self.totals;
+        Reached {
+            catalog: self.catalog,
+            probe_hits: probes.iter().map(|hits| hits.total).collect(),
+            statistics: stats.iter().map(|(name, count)| (&**name, count.total)).collect(),
+        }
     }
 
     /// No run gets past a crash, a hang or a failed assertion, even if that is ignored. This names

@@ -62,19 +62,61 @@ fn a_test_of_a_program_whose_sites_are_compiled_out_is_no_pass() {
     compile_source(&workdir, include_str!("hooks.c"), &["-o", "node"]);
     workdir.write("regressions/idle.story", "wait 1s");
     let report = run_here(&workdir, 2, "test --seeds 0..1")["tests"][0]["report"].take();
-    assert!(text(&report).contains("did without buggify!"), "{report}");
+    assert!(text(&report).contains("has done without `buggify!`"), "{report}");
+}
+
+fn require(workdir: &Workdir, probes: &str) {
+    let description = workdir.read("reprise.toml");
+    workdir.write("reprise.toml", &format!("must_reach = [{probes}]\n{description}"));
+}
+
+#[test]
+fn a_story_or_a_plan_must_reach_some_of_the_assertions_that_a_hunt_must() {
+    for (probes, status) in [("'never.reached'", 2), ("'never.reached', 'update.begun'", 0)] {
+        let workdir = nodes_with("none");
+        require(&workdir, probes);
+        workdir.write("regressions/idle.story", "wait 1s");
+        workdir.write("regressions/seed.json", &run_here(&workdir, 0, "plan 0").to_string());
+        let answer = run_here(&workdir, status, "test --seeds 0..1 --jobs 2");
+        for test in list(&answer["tests"]) {
+            assert_eq!(test["report"].to_string().contains("never.reached"), status == 2, "{test}");
+        }
+    }
+}
+
+/// Runs the current test again, in a project that this makes, unless it is running there.
+fn has_passed_in(project: impl FnOnce() -> Workdir) -> bool {
+    if std::env::var_os(RUNTIME_VARIABLE).is_some() {
+        return false;
+    }
+    let (workdir, name) = (project(), std::thread::current().name().map(String::from));
+    let mut again = Command::new(std::env::current_exe().unwrap());
+    again.args(["--exact", &name.unwrap()]).env(RUNTIME_VARIABLE, &*RUNTIME);
+    let output = again.current_dir(workdir.path("")).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("ok. 1 passed"), "{said}");
+    true
+}
+
+#[test]
+fn a_test_of_seeds_must_reach_every_assertion_that_a_hunt_must() {
+    if has_passed_in(|| {
+        let workdir = nodes_with("none");
+        require(&workdir, "'never.reached', 'update.begun'");
+        workdir
+    }) {
+        return;
+    }
+    let simulation = Simulation::new().profile("only_faults = ['pause']");
+    let panic = std::panic::catch_unwind(|| simulation.check_seeds(0..2)).unwrap_err();
+    let message = panic.downcast_ref::<String>().unwrap();
+    assert!(message.contains("the assertion `never.reached` was reached"), "{message}");
 }
 
 #[test]
 fn a_story_of_executables_is_an_ordinary_test() {
-    if std::env::var_os(RUNTIME_VARIABLE).is_none() {
-        let (workdir, name) =
-            (nodes_with("window"), std::thread::current().name().map(String::from));
-        let mut again = Command::new(std::env::current_exe().unwrap());
-        again.args(["--exact", &name.unwrap()]).env(RUNTIME_VARIABLE, &*RUNTIME);
-        let output = again.current_dir(workdir.path("")).output().unwrap();
-        let said = String::from_utf8_lossy(&output.stdout);
-        return assert!(said.contains("ok. 1 passed"), "{said}");
+    if has_passed_in(|| nodes_with("window")) {
+        return;
     }
     let kill =
         Story::new().until_role("up").when("update.begun").crash(reprise_plan::Target::Prober);

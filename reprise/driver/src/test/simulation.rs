@@ -8,7 +8,8 @@ use crate::test::project::Project;
 use crate::test::teller::Teller;
 use crate::test::{LiveStory, Saved, Story};
 use crate::triage::{BuildOracle, TriageError, shrink};
-use reprise_plan::{Catalog, FailureKind, Outcome, Plan, Seed};
+use crate::untested::Reached;
+use reprise_plan::{FailureKind, Outcome, Plan, Seed};
 use std::num::NonZero;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -116,11 +117,16 @@ impl Simulation {
     }
 
     /// Checks each seed as a hunt would, and gives their outcomes in order.
+    ///
+    /// As a hunt of those seeds would not pass, this also panics if no run reaches an assertion that
+    /// must be reached, or if a step of the runbook only ever fails.
     #[track_caller]
     pub fn check_seeds(&self, seeds: Range<u64>) -> Vec<Outcome> {
-        self.or_panic(
-            self.seeds(seeds, |seed, plan| Ok(Case { name: format!("seed {seed}"), plan })),
-        )
+        let runs = self.seeds(seeds, |seed, plan| Ok(Case { name: format!("seed {seed}"), plan }));
+        self.or_panic(runs.and_then(|outcomes| {
+            unless_lacking(Reached::by(&self.project()?.catalog, &outcomes).lack())?;
+            Ok(outcomes)
+        }))
     }
 
     /// Plays a story once for each seed, which supplies the settings, the workload and the luck.
@@ -252,7 +258,10 @@ impl Simulation {
     ) -> Result<Vec<Outcome>, Error> {
         let project = self.project()?;
         let (case, run) = match batch::check(&project.build, self.jobs, count, make)? {
-            Verdict::Passed(outcomes) => return check_input_was_used(&outcomes).map(|()| outcomes),
+            Verdict::Passed(outcomes) => {
+                let lack = Reached::by(&project.catalog, &outcomes).lack_in_one_situation();
+                return unless_lacking(lack.filter(|_| count > 0)).map(|()| outcomes);
+            }
             Verdict::Failed(failed) => *failed,
         };
         // An error in explaining a failure must not hide the failure.
@@ -268,15 +277,8 @@ impl Simulation {
     }
 }
 
-/// Runs that did without some of a description have tested another system, as they have in a hunt.
-fn check_input_was_used(outcomes: &[Outcome]) -> Result<(), Error> {
-    let mut statistics = outcomes.iter().flat_map(|outcome| outcome.stats.keys());
-    match statistics.find_map(|name| name.strip_prefix(Catalog::UNUSED_INPUT)) {
-        Some(input) => Err(Error::Vacuous(format!(
-            "it did without {input}. To accept that, put its name in `may_not_reach`"
-        ))),
-        None => Ok(()),
-    }
+fn unless_lacking(lack: Option<String>) -> Result<(), Error> {
+    lack.map_or(Ok(()), |lack| Err(Error::Vacuous(format!("it {lack}"))))
 }
 
 const WIDTH: usize = 110;
