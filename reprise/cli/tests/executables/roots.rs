@@ -295,3 +295,21 @@ fn a_node_is_stopped_with_the_signal_that_its_image_or_its_table_names() {
     }
     assert_refused(&workdir, "image = 'oci'\nstop_signal = 'SIGEND'", "`SIGEND` is no signal");
 }
+
+#[test]
+fn a_version_managers_shim_stands_for_the_program_that_it_would_run() {
+    let workdir = Workdir::new();
+    for (file, script) in [
+        ("shims/server", "exec \"$HOME/.manager/bin/manager\" exec server"),
+        ("bin/manager", "test \"$*\" = 'which server' && cat .server-version"),
+    ] {
+        let file = format!(".manager/{file}");
+        std::fs::create_dir_all(workdir.path(&file).with_file_name("")).unwrap();
+        workdir.write(&file, &format!("#!/bin/sh\n{script}\n"));
+        let runnable = std::os::unix::fs::PermissionsExt::from_mode(0o755);
+        std::fs::set_permissions(workdir.path(&file), runnable).unwrap();
+    }
+    workdir.write(".server-version", "/usr/bin/sleep\n");
+    let shim = workdir.path(".manager/shims/server");
+    build(&workdir, &format!("[[node]]\nprogram = {shim:?}\nargs = ['999']"));
+}

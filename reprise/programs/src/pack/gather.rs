@@ -9,6 +9,7 @@ use super::{PackError, local};
 use reprise_linux::{Branch, Dependencies, Tree, dependencies, interpreter_of};
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 /// A project's own programs are in `/usr/bin`, so that comes first.
 pub const PATH: &str = "/usr/bin:/usr/sbin:/usr/local/bin:/usr/local/sbin:/bin:/sbin";
@@ -47,6 +48,19 @@ impl Located {
 fn usual_libraries() -> &'static str {
     let has_libc = |it: &&str| Path::new(it).join("libc.so.6").is_file();
     LIBRARY_DIRECTORIES.into_iter().find(has_libc).unwrap_or(LIBRARY_DIRECTORIES[0])
+}
+
+/// The program that a version manager's shim runs in a folder. pyenv, rbenv, asdf and their like keep
+/// shims in `MANAGER/shims`, and choose by files that no simulated machine has.
+fn behind_shim(shim: &Path, folder: &Path) -> Option<PathBuf> {
+    let home = shim.parent().filter(|it| it.ends_with("shims"))?.parent()?;
+    let manager = home.file_name()?.to_str()?.trim_start_matches('.');
+    let own = home.join("bin").join(manager);
+    let mut command = Command::new(if own.is_file() { own } else { manager.into() });
+    let folder = Path::new(".").join(folder);
+    let answer = command.arg("which").arg(shim.file_name()?).current_dir(folder).output().ok()?;
+    let path = PathBuf::from(String::from_utf8(answer.stdout).ok()?.trim_end());
+    (answer.status.success() && path.is_absolute() && path.is_file()).then_some(path)
 }
 
 impl Gatherer {
@@ -97,6 +111,7 @@ impl Gatherer {
                 candidates.find(|it| it.is_file()).ok_or(PackError::NotInPath(name.into()))?
             }
         };
+        let path = behind_shim(&path, &self.base).unwrap_or(path);
         let bytes = local::read(&path)?;
         let is_of_project = name.contains('/') && !name.starts_with('/');
         let as_installed = self.add_as_installed(&path, is_of_project)?;
