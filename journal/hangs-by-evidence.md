@@ -59,6 +59,17 @@ With clients, `liveness` decides. Without, nothing did. A handler's own system c
 
 Memory is hashed only while the run is being lengthened for that thread, so other runs pay nothing.
 
+## A fourth: a hook in the loop
+A hook is a system call to the simulator, so each one ended a thread's silence, and no rule ever examined its loop. Five endless loops with hooks in them all passed.
+
+| Rule | Result |
+|---|---|
+| A hook is a preemption point, as a lock is | A loop that counts for ever would be taken for an idle worker, and pass beside any client. A long recovery with an `always!` for each record would grow dearer with every slice. |
+| No hook is a system call | `while buggify!("attempt.fails") {}` would be a hang while a story makes the site fire. |
+| **A hook that does not fire is no system call, and 1,024 in a row are a slice of turns** | Chosen. Such a loop has the rules of the same loop in production. A hook is still a preemption point, so other runs keep their traces. |
+
+Proof 1 follows the code through a hook only if the call's number is loaded just before it, which `reprise.h` and the Rust macros now ensure. Go makes the call through its library, so its loops need proof 2, or are `unsupported`.
+
 ## What is left
 - A worker that counts its idle turns, and never makes a system call, is `unsupported` in a system with no client.
 - A loop that makes other system calls, such as sleeps or readings of the clock, is taken to be alive, as any event loop is. Only clients can show that it does not serve.

@@ -21,3 +21,12 @@ Of 23 ways in which editors save a sample story, 19 gave the same plan. The othe
 ## One command
 
 A saved plan must be run under several lucks, since any edit shifts the schedule. That is not what `replay` promises, so the command is `reprise test`. `replay` hands a folder or a story over to it, and says so.
+
+## What a test must have reached
+
+A hunt does not pass if an assertion was never reached, but `reprise test` and `Simulation` did. Both now ask the code that a hunt asks (`untested.rs`).
+
+| Rule | Verdict |
+|---|---|
+| Every test reaches all that a hunt must | Chosen for a range of seeds. A story of a partition would fail for lack of an assertion that only a restart reaches. |
+| **A story or a saved plan reaches at least one** | Chosen for those. The proof of recovery already demands the assertions that end a run without faults, and `reaches` names any other. |
