@@ -140,7 +140,7 @@ The changelog once listed each of these. It now keeps only what a user must know
 
 - A file such as `log.2027` in a data directory no longer keeps the node from booting.
 - **Disk format 2.** Log files have a version and a secret key, so no stored value can pass for a batch. Directories and backups of format 1 still
-  open, and a directory is upgraded at its first boot. Older programs then refuse it, so [take a backup first](../../docs/chainkv/operating.md#stopping-and-upgrading).
+  open, and a directory is upgraded at its first boot. Older programs then refuse it, so [take a backup first](../../docs/chainkv/upgrade.md).
   Data of a later format is refused with status 2, and left as it is. A log of format 1 that may be either torn or damaged is kept, and its disk does not count towards a quorum.
   A last batch that lacks only its marker is no longer cut off.
 - **Protocol 8.** Stop all five nodes to upgrade, also from an unreleased build of protocol 7. Do not go back to such a build: it cannot read the records of transfer IDs. Each `recover` begins a *lineage*, which every message and log batch names, so a disk that was absent can no longer replace

@@ -25,7 +25,7 @@ The store had five nodes on loopback and no TLS. At 60,000 operations a second i
 | The slowest single run among them, on 30 cores | 1.1, 1.0, 1.1 s | **3.1, 2.9, 2.9 s** |
 
 A read now waits for a round of messages. A restarted tail no longer ends the wait for its lease, but that wait is counted from the last renewal. A run starts again when a kill falls
-inside a wait, which probably explains the slowest ones. They miss the goal of two seconds, and that is [a known issue](../../README.md#known-issues).
+inside a wait, which probably explains the slowest ones. They miss the goal of two seconds, and that is [a known issue](../../docs/known-issues.md).
 
 13a8eccd, which has the fixes for narrow links, was compared with 3b9bb35 in the same way. The store again had a million keys, was linearizable, and kept its chain.
 The farm's figures are from `cargo run --release -p reprise-farm --example load -- --workers 500 --seconds 30 --rollout 0`, in which fake workers report 980 failures a second.

@@ -1,6 +1,6 @@
 # What became of each bug that was found at 38dd6d1f
 
-A fixed bug has a file here that begins with its ID, or is named in one. Those that are open are in the [known issues](../../README.md#known-issues).
+A fixed bug has a file here that begins with its ID, or is named in one. Those that are open are in the [known issues](../../docs/known-issues.md).
 "A gap" is a check or a measurement that was never made, with no wrong behaviour shown. The judgements are model-labelled.
 
 | IDs | Outcome |

@@ -9,7 +9,7 @@ a plan that then fails. `scripts/test` proves each pair. The exceptions are list
 
 ## Open
 
-[The known issues](../../README.md#known-issues) have the whole list.
+[The known issues](../../docs/known-issues.md) have the whole list.
 
 [The limits](../../docs/reprise/limits.md) say what the tester does not attempt, and [the protocol](../../docs/chainkv/protocol.md#what-is-promised) what the store does not.
 

@@ -1,21 +1,30 @@
-//! The manual's links lead somewhere, and it tells of the product and not of its history.
+//! The manual's links lead somewhere, its known issues match their tests, and it tells of the product and
+//! not of its history.
 
 use regex::Regex;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+const KNOWN_ISSUES: &str = "docs/known-issues.md";
+
+fn root() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("..")
+}
+
+fn git(arguments: &[&str]) -> String {
+    let output = Command::new("git").args(arguments).current_dir(root()).output().unwrap();
+    String::from_utf8(output.stdout).unwrap()
+}
+
+fn read(name: &str) -> String {
+    std::fs::read_to_string(root().join(name)).unwrap()
+}
+
 /// Each page, with its text. The journal is history, and so are the notes on old formats' fixtures.
 fn pages() -> Vec<(PathBuf, String)> {
-    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("..");
-    let listing = Command::new("git")
-        .args(["ls-files", "*.md", ":!journal", ":!*/tests/*", ":!tests", ":!*/template/*"])
-        .current_dir(&root)
-        .output()
-        .unwrap();
-    let names = String::from_utf8(listing.stdout).unwrap();
+    let names = git(&["ls-files", "*.md", ":!journal", ":!*/tests/*", ":!tests", ":!*/template/*"]);
     assert!(names.contains("docs/results.md"), "git lists no pages");
-    let read = |name| (root.join(name), std::fs::read_to_string(root.join(name)).unwrap());
-    names.lines().map(read).collect()
+    names.lines().map(|name| (root().join(name), read(name))).collect()
 }
 
 /// The anchor that a forge gives a heading.
@@ -59,4 +68,35 @@ fn no_page_cites_a_commit_or_a_bugs_id() {
         cited.extend(found.map(|it| format!("{}: {it}", page.display())));
     }
     assert!(cited.is_empty(), "{cited:#?}");
+}
+
+/// A fix renames or removes its test, and must then take its entry off the page too.
+#[test]
+fn each_known_issue_names_tests_that_exist() {
+    let page = read(KNOWN_ISSUES);
+    let citation = Regex::new(r"(?:`(\w+)` in )?`((?:chainkv|reprise|journal)/[^`]+)`").unwrap();
+    let citations = Vec::from_iter(citation.captures_iter(&page));
+    assert!(!citations.is_empty(), "the page cites no test");
+
+    let mut missing = Vec::new();
+    for found in citations {
+        let path = &found[2];
+        let has_test =
+            |test: regex::Match<'_>| read(path).contains(&format!("fn {}(", test.as_str()));
+        if !root().join(path).exists() || !found.get(1).is_none_or(has_test) {
+            missing.push(found[0].to_owned());
+        }
+    }
+    assert!(missing.is_empty(), "{KNOWN_ISSUES} cites tests that are gone: {missing:#?}");
+}
+
+#[test]
+fn each_test_of_a_known_issue_is_on_the_page() {
+    let page = read(KNOWN_ISSUES);
+    let functions = git(&["grep", "-hoE", "fn known_issue_[a-z0-9_]+", "--", "*.rs"]);
+    assert!(!functions.is_empty(), "git finds no such test");
+
+    let tests = functions.lines().map(|line| line.trim_start_matches("fn "));
+    let unlisted = Vec::from_iter(tests.filter(|test| !page.contains(&format!("`{test}`"))));
+    assert!(unlisted.is_empty(), "{KNOWN_ISSUES} lacks these: {unlisted:#?}");
 }

@@ -7,7 +7,7 @@
 //! A [`Searcher`] drives one core. It asks `schedule` where each short run should come from, has
 //! the build make it, and runs it a second time if it fails or is in a sample. The `corpus` has the
 //! plans that showed new features, which each process is told of without running them. `file`
-//! keeps the corpus between hunts, and `precedents` has the plans of earlier bugs. See `docs/reprise/guide.md`.
+//! keeps the corpus between hunts, and `precedents` has the plans of earlier bugs. See `docs/concepts/search.md`.
 
 mod corpus;
 mod file;

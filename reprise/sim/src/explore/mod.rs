@@ -1,5 +1,5 @@
 //! Guided search: short runs that are dense with faults, most of them mutations of earlier runs
-//! that showed something rare. See `docs/reprise/guide.md`.
+//! that showed something rare. See `docs/concepts/search.md`.
 //!
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.

@@ -2,7 +2,7 @@
 //! one specialist, and all of them learn from every run through the shared [`FeatureMap`].
 //!
 //! To add one, write a file with a `propose` function (`rare_features.rs` is a short example) and
-//! add its line below and in `docs/reprise/guide.md`. Shares are weights, and need not total 100.
+//! add its line below and in `docs/concepts/search.md`. Shares are weights, and need not total 100.
 //! `propose` gets a [`Mutator`] from its [`Context`], adds faults with the helpers in
 //! `expand/mutate/draws.rs`, and ends with `close`.
 //!
