@@ -242,7 +242,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [A fault, a check and a command, from the documents](second-contributions.md)
 - [Fewer crates, and shorter documents](fewer-crates.md)
-- [A shorter manual](a-shorter-manual.md)
+- [A shorter manual](a-shorter-manual.md), and then [a manual by task](a-manual-by-task.md), with real output
 - [Moving the checks of upgrades into the Rust tests](moving-the-upgrade-checks.md)
 - [Moving the store's audit there too](moving-the-store-audit.md)
 - [Installing without a checkout](installing-without-a-checkout.md)

@@ -1,0 +1,33 @@
+# A manual by task
+
+## The problem
+
+[The shorter manual](a-shorter-manual.md) had limits on words. They removed examples and reasons, and kept every exception. Known issues became 79% of the README, as table rows of a few words each. A new user could not understand the pages on the gate, `verify` or branches, because each mixed what to type with every rule behind it.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Expand the old pages in place | Not tried. The guide had 3,600 words on a dozen subjects, and a reader with one task would have had to pass more of them. |
+| Move every page into `start/`, `how-to/`, `concepts/` and `reference/` | Done in part. Error messages, `reprise init`, the release archive and tests name pages under `docs/reprise` and `docs/chainkv`, so those keep their paths. Tasks and concepts got the new folders. |
+| Take the outputs from the ledger example | Not done. Its runs cost about a core-second, and it takes minutes to compile. |
+| Take them from a server of 60 lines in Python | Chosen. It needs no compiler, has one bug that fits in a sentence, and goes the way that most users will, as an executable. |
+
+Known issues have a page with a cause, a workaround and a test for each. Two tests keep it true: every test that it names must exist, and every `known_issue_` test must be on it. Nothing checks the prose, or that the outputs are still current.
+
+## What running the commands showed
+
+The outputs were made on a busy machine, on up to eight cores, once each.
+
+| Command | Core-seconds | Outcome |
+|---|--:|---|
+| The first hunt, with `--first` | 61 | It found the missing sync. |
+| `verify` of a sync before the write | About 30 | `not_fixed`, though the original plan passed. |
+| `verify` of the right fix | Over 530 | It was stopped in its fresh seeds, with 19 minutes to go, and resumed with `--seeds 32`. The page says so. |
+| A harmless gate with `--seconds 20`, and that bug on main | 788 | `inherited`. It ran for 145 s before it compared. |
+| A gate of a change that removes the sync, on a farm | 378 | `introduced` |
+| A gate of a change that crashes at every restart | 1,109 | **`undecided`:** of 2,048 variations none failed, although 139 of 266 runs had. The shrinker had moved the kill into the first boot. |
+
+The first server called its file `items.log`. reprise then took the data for a log, and printed it among the log lines, so the file became `items.db`.
+
+The old pages' examples of a gate had invented IDs and counts. None of these costs was visible from them.
