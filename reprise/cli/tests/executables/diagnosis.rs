@@ -33,7 +33,7 @@ fn a_wrong_reply_is_followed_into_its_server_whose_log_can_be_read() {
     let workdir = over_http("no_sync");
     let file = workdir.read("reprise.toml").replace("[[node]]", "[[node]]\nhostname = 'vault'");
     workdir.write("reprise.toml", &file);
-    let hunt = run(&workdir, 1, "hunt --seeds 0..10 --jobs 2 --first");
+    let hunt = run(&workdir, 1, "hunt --seeds 0..10 --jobs 1 --first");
     let id = hunt["findings"][0]["id"].as_str().unwrap();
 
     let story = workdir.run(&format!("explain {id}")).text(1);

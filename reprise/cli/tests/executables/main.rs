@@ -102,9 +102,10 @@ fn passes(workdir: &Workdir) -> bool {
         .succeeded()
 }
 
+/// That of the lowest failing seed. With several jobs, it would be of whichever seed failed soonest.
 #[track_caller]
 fn first_finding(workdir: &Workdir, status: i32) -> Value {
-    list(&run(workdir, status, "hunt --seeds 0..200 --jobs 2 --first")["findings"])[0].clone()
+    list(&run(workdir, status, "hunt --seeds 0..200 --jobs 1 --first")["findings"])[0].clone()
 }
 
 #[test]

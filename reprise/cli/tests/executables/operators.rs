@@ -26,7 +26,7 @@ fn workdir(bug: &str, runbook: &str, profile: &str) -> Workdir {
 
 #[track_caller]
 fn hunt(workdir: &Workdir, status: i32) -> Value {
-    run(workdir, status, "hunt --seeds 0..150 --jobs 2 --first")["findings"][0].clone()
+    run(workdir, status, "hunt --seeds 0..150 --jobs 1 --first")["findings"][0].clone()
 }
 
 #[test]

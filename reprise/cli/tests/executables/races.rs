@@ -33,8 +33,8 @@ fn describe(workdir: &Workdir, arguments: &[&str]) {
         .write("reprise.toml", &format!("[[node]]\nprogram = \"./guest\"\nargs = {arguments:?}\n"));
 }
 
-fn first_finding(workdir: &Workdir, options: &str) -> Value {
-    run(workdir, 1, &format!("hunt --jobs 2 --first --budget 600 {options}"))["findings"][0].clone()
+fn first_finding(workdir: &Workdir) -> Value {
+    run(workdir, 1, "hunt --jobs 2 --first --budget 600 --no-shrink")["findings"][0].clone()
 }
 
 fn are_found_and_their_twins_pass(file: &str, races: &[&str]) {
@@ -43,7 +43,7 @@ fn are_found_and_their_twins_pass(file: &str, races: &[&str]) {
         describe(&workdir, &[race, "fixed"]);
         run(&workdir, 0, "hunt --jobs 2 --budget 4");
         describe(&workdir, &[race]);
-        assert_eq!(first_finding(&workdir, "--no-shrink")["kind"], "crash", "{race}");
+        assert_eq!(first_finding(&workdir)["kind"], "crash", "{race}");
     }
 }
 
@@ -92,7 +92,8 @@ fn a_race_shrinks_to_its_line_and_only_a_true_fix_is_verified() {
     let workdir = compiled("plain.c");
     describe(&workdir, &["lost_update"]);
     workdir.write("no-sites.toml", "faults.site_stall.percent = 0");
-    let finding = first_finding(&workdir, "--profile no-sites.toml");
+    let hunt = "hunt --jobs 1 --first --runs 2000 --profile no-sites.toml";
+    let finding = run(&workdir, 1, hunt)["findings"][0].take();
     let plan: Value = serde_json::from_str(
         &std::fs::read_to_string(workdir.path(text(&finding["plan"]))).unwrap(),
     )
@@ -382,7 +383,7 @@ mod slow {
         describe(&workdir, &["fixed"]);
         run(&workdir, 0, "hunt --jobs 2 --budget 60");
         describe(&workdir, &[]);
-        let finding = first_finding(&workdir, "--no-shrink");
+        let finding = first_finding(&workdir);
         assert!(
             ["linearizability", "program_crash"].contains(&text(&finding["property"])),
             "{finding:#}"
