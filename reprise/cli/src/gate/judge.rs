@@ -6,6 +6,7 @@ use crate::ignored::shrunk_example;
 use crate::jobs::interrupted;
 use crate::show::{headline, note};
 use anyhow::{Context as _, Result};
+use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Campaign, Finding, Label, Report, State, keep_comparisons, plain_type};
 use reprise_driver::runner::{Build, Input, Runner};
 use reprise_driver::triage::{
@@ -64,7 +65,9 @@ impl<'a> Judge<'a> {
         let goal = &self.campaign.goal;
         let mut waiting = self.failures();
         let are_lacks_inherited = match only {
-            None => self.study_runs_with_no_verdict(&mut waiting),
+            None => self
+                .add_bugs_brought_back(&mut waiting)
+                .and_then(|()| self.study_runs_with_no_verdict(&mut waiting)),
             Some(_) => Ok(false),
         };
         let are_lacks_inherited = match are_lacks_inherited {
@@ -131,6 +134,24 @@ impl<'a> Judge<'a> {
         }
         failures.retain(|_, failures| !failures.is_empty());
         failures
+    }
+
+    /// A gate does not run an inherited finding's failures again while the base has its symptom. But the base may
+    /// have lost one of several bugs with that symptom, and the change may bring that one back.
+    fn add_bugs_brought_back(
+        &self,
+        failures: &mut BTreeMap<FailureType, Vec<Failing>>,
+    ) -> Result<()> {
+        let goal = &self.campaign.goal;
+        let symptoms =
+            BTreeSet::from_iter(goal.gate.symptoms.iter().chain(failures.keys()).cloned());
+        for symptom in symptoms.into_iter().filter(|symptom| self.is_compared(symptom)) {
+            let receipts = earlier_receipts(self.state, goal, &symptom)?;
+            for plan in self.change.brought_back(&symptom, &receipts)? {
+                failures.entry(symptom.clone()).or_default().push((failure_id(&plan), Some(plan)));
+            }
+        }
+        Ok(())
     }
 
     /// Says whether the runs that have no verdict are few, and the base's doing. The bugs that they show are

@@ -373,3 +373,22 @@ fn a_gate_replays_a_declaration_only_for_a_failure_and_a_stale_one_excuses_nothi
         );
     }
 }
+
+#[test]
+fn a_change_that_brings_back_one_of_two_inherited_bugs_with_a_symptom_is_blamed() {
+    let workdir = Workdir::new();
+    let seed = (0..).find(|&seed| workdir.lot(seed) >= 5_000).unwrap();
+    let lot = workdir.lot(seed);
+    let rare = format!("{lot}..{}/1/fresh_reads/stale/Other words say so.", lot + 1);
+    let gate = |status, of_base: &[&str], of_head: &[&str], seeds: String| {
+        workdir.plant("base", of_base);
+        let head = workdir.plant("head", of_head);
+        workdir.json(status, &format!("hunt {head} --base ./base --seeds {seeds} -j1"))
+    };
+    gate(0, &[OLD, &rare], &[OLD, &rare, "# edited"], format!("{seed}..{}", seed + 1));
+    // The base now has the rare bug's fix, and these seeds do not meet that bug.
+    let others = || format!("{}..{}", seed + 1, seed + 21);
+    let failed = gate(1, &[OLD], &[OLD, &rare], others());
+    assert_eq!(origins(&failed)[0], "introduced");
+    gate(0, &[OLD], &[OLD, "# edited"], others());
+}

@@ -29,6 +29,19 @@ pub struct ShrunkFailure {
     pub minimal: bool,
 }
 
+impl ShrunkFailure {
+    /// A failure as it is, with nothing taken away.
+    pub(super) fn whole(witness: &Witness) -> ShrunkFailure {
+        ShrunkFailure {
+            plan: witness.plan.clone(),
+            failure: witness.failure().clone(),
+            variations: Variations::default(),
+            faults_before: witness.plan.faults.len(),
+            minimal: false,
+        }
+    }
+}
+
 /// Shrinks a failing plan, and finds variations of it that fail too. If the oracle is stopped
 /// midway, the result is what is known so far.
 pub fn analyse(oracle: &dyn Oracle, plan: &Plan) -> Result<ShrunkFailure, TriageError> {

@@ -176,9 +176,7 @@ impl KnownBug {
             let granting = (0..known.len()).filter(|&place| answers[place].is_ok());
             if let Some(place) = granting.min_by_key(|&place| known[place].needs().count()) {
                 likeness.get_or_insert(Likeness::Excused(place));
-                for need in known[place].needs() {
-                    let mut plan = witness.plan.clone();
-                    plan.faults.retain(|fault| !FaultFamily::any_includes(&need, fault));
+                for plan in known[place].without_each_need(&witness.plan) {
                     waiting.extend(Witness::find(&plan, &failure_type, &mut run)?);
                 }
             } else if answers.contains(&Err(Refusal::OnlyWords)) {
@@ -194,6 +192,15 @@ impl KnownBug {
             }
         }
         Ok(likeness.expect("the whole run was looked at"))
+    }
+
+    /// The plan, once for each fault that the bug needs, without all that could do that fault's work.
+    pub(super) fn without_each_need(&self, plan: &Plan) -> impl Iterator<Item = Plan> {
+        self.needs().map(|need| {
+            let mut lesser = plan.clone();
+            lesser.faults.retain(|fault| !FaultFamily::any_includes(&need, fault));
+            lesser
+        })
     }
 
     /// Keeps a shrinker from putting in a fault that the bug needs, and that this plan does without. The result

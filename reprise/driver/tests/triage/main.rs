@@ -4,6 +4,7 @@ mod analyse;
 mod declared;
 mod near_the_plan;
 mod origin;
+mod receipts;
 mod same_bug;
 mod shrink;
 mod toy;

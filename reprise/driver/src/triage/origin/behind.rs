@@ -1,39 +1,17 @@
 //! Finds the failures that a run's first one hides. A run ends at a violation unless its plan ignores that.
 
+use super::Change;
 use super::lenient::Lenient;
-use super::{Change, Receipt};
 use crate::runner::{Run, RunError};
-use crate::triage::known_bug::has_symptom;
-use crate::triage::parallel::{RunMode, each_on_threads, run_until};
-use crate::triage::vary::reroll;
-use crate::triage::{FailureType, Oracle, TriageError};
-use reprise_plan::{FailureKind, IgnoredSymptom, Plan, Violation};
+use crate::triage::parallel::each_on_threads;
+use crate::triage::{FailureType, Oracle, ShrunkFailure, TriageError, Witness};
+use reprise_plan::{Catalog, FailureKind, IgnoredSymptom, Plan, Violation};
 use std::collections::BTreeSet;
 
 /// The base runs so many seeds at a time, until they show nothing new.
 const SEEDS_PER_ROUND: usize = 8;
-/// It gets so many runs to show a symptom that an earlier base had.
-const TRIES_MAX: usize = 16;
 
 impl Change<'_> {
-    /// Whether the base still shows a symptom under the plans of its earlier receipts, in a few tries.
-    pub fn base_still_shows(
-        &self,
-        symptom: &FailureType,
-        receipts: &[Receipt],
-    ) -> Result<bool, TriageError> {
-        // Those with a filter are shrunk, and so are cheap and seldom depend on luck.
-        let (shrunk, whole): (Vec<_>, Vec<_>) =
-            receipts.iter().partition(|receipt| receipt.bug.is_some());
-        let plans = Vec::from_iter(shrunk.into_iter().chain(whole).map(|receipt| &receipt.plan));
-        let rerolled = plans.iter().cycle().zip(0..).map(|(plan, luck)| reroll(plan, luck));
-        let tries = plans.iter().map(|&plan| plan.clone()).chain(rerolled).take(TRIES_MAX);
-        let is_its = |run: &Run| has_symptom(run, symptom);
-        let tries = Vec::from_iter(tries);
-        let runs = run_until(&Lenient(*self), &tries, RunMode::Once, |_, run| is_its(run))?.runs;
-        Ok(runs.iter().flatten().any(is_its))
-    }
-
     /// Adds to the `common` violations those that the base has under many of these plans. A hunt of the change
     /// must go past them, or they would end its runs before any new bug.
     pub fn common_violations(
@@ -75,6 +53,56 @@ impl Change<'_> {
             Ok((plan, &shown - &passed))
         })
     }
+
+    /// A plan that fails on the base as a witness's does on the change, if both have first gone past the same
+    /// violation.
+    ///
+    /// Such a run is corrupt, and which symptom it shows next is luck. So the `shrunk` plan is often too fragile to
+    /// vary, and the builds are compared near the whole one. That is unsound for any other failure, since the
+    /// other faults of its plan may lead to an old bug in the same words.
+    pub(super) fn repeat_behind(
+        &self,
+        witness: &Witness,
+        shrunk: &Plan,
+    ) -> Result<Option<Plan>, TriageError> {
+        let Some(first) = first_ignored(&witness.run) else { return Ok(None) };
+        // A failure that can do without that violation is not its consequence.
+        if first_ignored(&self.head.run(shrunk)?).as_ref() != Some(&first) {
+            return Ok(None);
+        }
+        let base = OnlyBehind { build: self.base, first };
+        let whole = ShrunkFailure::whole(witness);
+        let receipt = Change { base: &base, head: self.head }.attribute(&whole)?.receipts.pop();
+        Ok(receipt.map(|receipt| receipt.plan))
+    }
+}
+
+/// A build, less the failures that come behind no violation or behind another.
+struct OnlyBehind<'a> {
+    build: &'a dyn Oracle,
+    first: FailureType,
+}
+
+impl Oracle for OnlyBehind<'_> {
+    fn catalog(&self) -> &Catalog {
+        self.build.catalog()
+    }
+
+    fn run(&self, plan: &Plan) -> Result<Run, TriageError> {
+        let mut run = self.build.run(plan)?;
+        if first_ignored(&run).as_ref() != Some(&self.first) {
+            run.failure.take_if(|failure| failure.kind.is_bug());
+        }
+        Ok(run)
+    }
+
+    fn jobs(&self) -> usize {
+        self.build.jobs()
+    }
+}
+
+fn first_ignored(run: &Run) -> Option<FailureType> {
+    Some(FailureType::of(&run.outcome.as_ref()?.ignored.clone()?.into()))
 }
 
 /// Runs a plan until it ignores each of its violations, beginning with those that are `known`. Returns that plan.

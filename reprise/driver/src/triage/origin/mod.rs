@@ -8,9 +8,11 @@
 //! - `near` compares the builds near one shrunk plan, which gives a receipt, a veto or blame.
 //! - `places` proposes other plans to the base, since an edit may have moved a bug.
 //! - `lenient` lets the base run plans that name what the change has added.
+//! - `earlier` asks both builds about the receipts of earlier comparisons.
 //! - `behind` finds the failures that a run's first one hides.
 
 mod behind;
+mod earlier;
 mod lenient;
 mod near;
 mod no_verdict;
@@ -134,6 +136,13 @@ impl Attribution {
             receipts: Vec::new(),
             base: None,
         }
+    }
+
+    /// Whether variations were run, and said nothing of either build.
+    fn is_too_fragile(&self) -> bool {
+        self.origin == BugOrigin::Undecided
+            && self.variations > 0
+            && self.failed + self.failed_on_base + self.hidden_on_base == 0
     }
 
     /// Undecided for this reason, with no variations.

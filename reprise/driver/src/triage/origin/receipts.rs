@@ -232,18 +232,11 @@ impl Search<'_> {
         Ok(())
     }
 
-    /// Takes those of the earlier receipts whose plans, or variations of them, show their bugs on this base.
+    /// Takes those of the earlier receipts whose bugs this base still has.
     fn confirm_earlier_receipts(&mut self) -> Result<(), TriageError> {
-        let base = self.ready.base;
         for Receipt { plan, bug, .. } in std::mem::take(&mut self.earlier) {
             let Some(bug) = bug.filter(|bug| !self.known().contains(&bug)) else { continue };
-            // A variation has the same kinds of fault as its plan.
-            let is_its = |run: &Run| {
-                has_symptom(run, self.failure_type)
-                    && bug.receipt(base.catalog(), &plan, run).is_ok()
-            };
-            if let Some(witness) = reproduce(base, &plan, is_its)? {
-                let plan = Lenient(self.change).adapted(&witness.plan)?;
+            if let Some(plan) = self.change.still_on_base(self.failure_type, &plan, Some(&bug))? {
                 self.inherited.push(Receipt { plan, bug: Some(bug), failures: 0 });
             }
         }
@@ -396,6 +389,13 @@ impl Search<'_> {
             known.clear();
         }
         let (shrunk, mut attribution) = self.compare_near(witness, &known)?;
+        if attribution.is_too_fragile()
+            && !self.has_new_probes(witness)
+            && let Some(plan) = self.change.repeat_behind(witness, &shrunk.plan)?
+        {
+            self.plans_shared += 1;
+            return self.add_repeat(&plan).map(|()| None);
+        }
         let Some(mut receipt) = attribution.receipts.pop() else {
             return Ok(Some((shrunk, attribution)));
         };
@@ -419,13 +419,7 @@ impl Search<'_> {
         // What the base refuses may be no part of the failure.
         let head = if on_base[0].is_some() { &without_receipt } else { self.ready.head };
         let shrunk = match self.failure_type.kind {
-            FailureKind::Nondeterminism => ShrunkFailure {
-                plan: witness.plan.clone(),
-                failure: witness.failure().clone(),
-                variations: Default::default(),
-                faults_before: witness.plan.faults.len(),
-                minimal: false,
-            },
+            FailureKind::Nondeterminism => ShrunkFailure::whole(witness),
             _ => analyse(head, &witness.plan)?,
         };
         let (mut attribution, bug) = self.change.attribute_with_filter(&shrunk)?;
