@@ -1,11 +1,12 @@
 //! Takes a campaign's failures to a base, symptom by symptom, and records what comes of that in its findings.
 
+use super::case::{Case, Failing, Failures, plan_of};
 use super::known::{earlier_receipts, known_bugs};
 use super::names::name_on_base;
 use crate::ignored::shrunk_example;
 use crate::jobs::interrupted;
 use crate::show::{headline, note};
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use reprise_campaign::guided::failure_id;
 use reprise_campaign::{Campaign, Finding, Label, Report, State, keep_comparisons, plain_type};
 use reprise_driver::runner::{Build, Input, Runner};
@@ -15,15 +16,13 @@ use reprise_driver::triage::{
 };
 use reprise_plan::{FailureKind, Plan, Seed};
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A change passes only if at most one run in so many has no verdict.
 const RUNS_PER_UNSUPPORTED_MIN: u64 = 50;
 /// So many plans are held at once.
 const PLANS_MAX: usize = 256;
-
-/// A failing run's seed, and its plan unless that is the seed's own.
-type Failing = (Seed, Option<Plan>);
 
 pub struct Judge<'a> {
     state: &'a State,
@@ -70,10 +69,7 @@ impl<'a> Judge<'a> {
                 .and_then(|()| self.study_runs_with_no_verdict(&mut waiting)),
             Some(_) => Ok(false),
         };
-        let are_lacks_inherited = match are_lacks_inherited {
-            Err(error) if is_out_of_budget(&error)? => false,
-            studied => studied?,
-        };
+        let are_lacks_inherited = within_budget(are_lacks_inherited)? == Some(true);
         waiting.retain(|symptom, _| {
             self.is_compared(symptom) && only.is_none_or(|only| only.contains(symptom))
         });
@@ -82,20 +78,12 @@ impl<'a> Judge<'a> {
             finding.attribution.take_if(|_| waiting.contains_key(&finding.failure_type));
         }
         let mut is_over = false;
-        while let Some(symptom) =
-            waiting.keys().min_by_key(|symptom| goal.ignores(symptom)).cloned()
-        {
-            let failures = waiting.remove(&symptom).expect("it is a key");
-            let judged = match is_over {
-                true => Err(TriageError::Stopped.into()),
-                false => self.judge_symptom(&symptom, &failures, &mut waiting),
-            };
-            match judged {
-                Err(error) if is_out_of_budget(&error)? => {
-                    self.record(&symptom, &failures[0], Attribution::undecided(Doubt::Unfinished))?;
-                }
-                judged => is_over = !judged? && goal.gate.stops_at_first,
-            }
+        while let Some(are_passed) = waiting.keys().map(|symptom| goal.ignores(symptom)).min() {
+            let (wave, later) = take(&mut waiting)
+                .into_iter()
+                .partition(|(symptom, _)| goal.ignores(symptom) == are_passed);
+            waiting = later;
+            self.judge_wave(wave, &mut is_over, &mut waiting)?;
         }
         if are_lacks_inherited {
             self.inherit_runs_with_no_verdict();
@@ -114,7 +102,7 @@ impl<'a> Judge<'a> {
 
     /// Every failure on record, by its symptom. Those of earlier hunts come first, and then the unusual ones.
     /// Some are in no finding, since only a recheck had them, or they came second in a run.
-    fn failures(&self) -> BTreeMap<FailureType, Vec<Failing>> {
+    fn failures(&self) -> Failures {
         let mut failures = BTreeMap::<_, Vec<Failing>>::new();
         for remaining in self.report.rechecks.iter().flat_map(|recheck| &recheck.remaining) {
             let of_symptom = failures.entry(plain_type(&remaining.failure)).or_default();
@@ -138,10 +126,7 @@ impl<'a> Judge<'a> {
 
     /// A gate does not run an inherited finding's failures again while the base has its symptom. But the base may
     /// have lost one of several bugs with that symptom, and the change may bring that one back.
-    fn add_bugs_brought_back(
-        &self,
-        failures: &mut BTreeMap<FailureType, Vec<Failing>>,
-    ) -> Result<()> {
+    fn add_bugs_brought_back(&self, failures: &mut Failures) -> Result<()> {
         let goal = &self.campaign.goal;
         let symptoms =
             BTreeSet::from_iter(goal.gate.symptoms.iter().chain(failures.keys()).cloned());
@@ -156,10 +141,7 @@ impl<'a> Judge<'a> {
 
     /// Says whether the runs that have no verdict are few, and the base's doing. The bugs that they show are
     /// added to the `failures`: a violation that a run has gone past, or one under other luck.
-    fn study_runs_with_no_verdict(
-        &self,
-        failures: &mut BTreeMap<FailureType, Vec<Failing>>,
-    ) -> Result<bool> {
+    fn study_runs_with_no_verdict(&self, failures: &mut Failures) -> Result<bool> {
         let mut runner = Runner::new(self.head);
         // Seeds and short runs are counted apart, since short runs are many and seldom hard to check.
         let totals = &self.report.totals;
@@ -209,35 +191,81 @@ impl<'a> Judge<'a> {
         Ok(first.map(|first| first.filter(|symptom| self.is_compared(symptom))).collect())
     }
 
-    /// Says whether all these failures have receipts. What they have hidden is added to those `waiting`.
-    fn judge_symptom(
+    /// Judges some symptoms side by side, unless the comparison `is_over`. What their failures have hidden is added
+    /// to those `waiting`.
+    fn judge_wave(
         &mut self,
-        symptom: &FailureType,
-        failures: &[Failing],
-        waiting: &mut BTreeMap<FailureType, Vec<Failing>>,
-    ) -> Result<bool> {
+        wave: Failures,
+        is_over: &mut bool,
+        waiting: &mut Failures,
+    ) -> Result<()> {
+        let stops_at_first = self.campaign.goal.gate.stops_at_first;
+        let mut unfinished = BTreeSet::from_iter(wave.keys());
+        let mut cases = Vec::new();
+        for (symptom, failures) in &wave {
+            if *is_over {
+                break;
+            }
+            let Some(has_look_alike) = within_budget(self.judge_look_alike(symptom))? else {
+                break;
+            };
+            *is_over = has_look_alike && stops_at_first;
+            match within_budget(self.case(symptom, failures, has_look_alike))? {
+                Some(Some(case)) => cases.push(case),
+                Some(None) => _ = unfinished.remove(symptom),
+                None => break,
+            }
+        }
+        let (directory, campaign, head) = (self.state.directory(), self.campaign, self.head);
+        let judged = self.change.side_by_side(
+            &cases,
+            |change, case| case.judge(change, (&State::open(directory)?, campaign, head)),
+            |judged| judged.as_ref().map_or(true, |it| stops_at_first && it.unexcused.is_some()),
+        );
+        for (case, judgement) in cases.iter().zip(judged) {
+            let settled = judgement.and_then(|judgement| self.settle(case, judgement, waiting));
+            let Some(has_passed) = within_budget(settled)? else { continue };
+            unfinished.remove(case.symptom);
+            *is_over |= !has_passed && stops_at_first;
+        }
+        for symptom in unfinished {
+            self.record(symptom, &wave[symptom][0], Attribution::undecided(Doubt::Unfinished))?;
+        }
+        Ok(())
+    }
+
+    /// What is known of a symptom, unless its failures need no receipts from this base.
+    fn case<'b>(
+        &self,
+        symptom: &'b FailureType,
+        failures: &'b [Failing],
+        has_look_alike: bool,
+    ) -> Result<Option<Case<'b>>> {
         let goal = &self.campaign.goal;
-        let has_look_alike = self.judge_look_alike(symptom)?;
         let mut ignored = goal.ignore.iter().filter(|ignored| ignored.matches(symptom));
         // Only the look-alike has brought this base in.
         if goal.base.is_none() && ignored.all(|ignored| ignored.first_build.is_none()) {
-            return Ok(!has_look_alike);
+            return Ok(None);
         }
         let known = known_bugs(self.state, goal, symptom, self.change, [self.base, self.head])?;
-        let has_known_bugs = !known.is_empty();
-        let mut runner = Runner::new(self.head);
-        let mut error = None;
-        let plans = failures.iter().map(|failing| self.plan_of(failing, &mut runner));
-        let plans = plans.map_while(|plan| plan.map_err(|failed| error = Some(failed)).ok());
         // A symptom comes up again whenever it is found behind another.
         let own =
             self.place_of(symptom).and_then(|place| self.findings[place].0.attribution.clone());
         let mut earlier = own.map_or_else(Vec::new, |found| found.receipts);
         earlier.extend(earlier_receipts(self.state, goal, symptom)?);
-        let Judgement { receipts, unexcused } =
-            self.change.judge(symptom, known, earlier, plans)?;
-        error.map_or(Ok(()), Err)?;
+        Ok(Some(Case { symptom, failures, has_look_alike, known, earlier }))
+    }
 
+    /// Records a judgement, and says whether all its failures have receipts.
+    fn settle(
+        &mut self,
+        case: &Case<'_>,
+        judgement: Judgement,
+        waiting: &mut Failures,
+    ) -> Result<bool> {
+        let goal = &self.campaign.goal;
+        let Case { symptom, failures, has_look_alike, .. } = *case;
+        let Judgement { receipts, unexcused } = judgement;
         let has_receipts = !receipts.is_empty();
         // Without a base of the user's, a failure keeps the receipt of the ignored finding.
         if has_receipts && goal.base.is_some() {
@@ -246,7 +274,7 @@ impl<'a> Judge<'a> {
         }
         if let Some(unexcused) = unexcused {
             let failing = &failures[unexcused.place];
-            let is_apart = has_receipts || has_known_bugs;
+            let is_apart = has_receipts || !case.known.is_empty();
             // It would only get a second name.
             if !has_look_alike {
                 self.blame(symptom, failing, unexcused, is_apart)?;
@@ -258,6 +286,7 @@ impl<'a> Judge<'a> {
             self.record(symptom, &failures[0], Attribution::undecided(Doubt::NotKept))?;
             return Ok(false);
         }
+        let mut runner = Runner::new(self.head);
         let can_pass = matches!(symptom.kind, FailureKind::Violation | FailureKind::Nondeterminism);
         for part in failures.chunks(PLANS_MAX).filter(|_| can_pass && !goal.ignores(symptom)) {
             let plans = part.iter().map(|failing| self.plan_of(failing, &mut runner));
@@ -408,17 +437,8 @@ impl<'a> Judge<'a> {
         self.findings.iter().position(|(finding, _)| finding.recorded_type() == *symptom)
     }
 
-    fn plan_of(&self, (seed, plan): &Failing, runner: &mut Runner) -> Result<Plan> {
-        if let Some(plan) = plan {
-            return Ok(plan.clone());
-        }
-        if self.state.is_short_run(self.campaign.id, *seed)? {
-            let stored = self.state.guided_plan(*seed)?;
-            return Ok(stored
-                .with_context(|| format!("the plan of short run {seed} is missing"))?
-                .1);
-        }
-        Ok(self.campaign.goal.plan(runner, *seed)?)
+    fn plan_of(&self, failing: &Failing, runner: &mut Runner) -> Result<Plan> {
+        plan_of(self.state, self.campaign, failing, runner)
     }
 
     /// A finding for a failure that none has as its own.
@@ -485,8 +505,14 @@ fn lacks_verdict(finding: &Finding) -> bool {
     !finding.failure.kind.is_bug() && finding.counts()
 }
 
-fn is_out_of_budget(error: &anyhow::Error) -> Result<bool> {
-    Ok(matches!(error.downcast_ref(), Some(TriageError::Stopped)) && !interrupted()?.load(Relaxed))
+/// A result, unless the budget was spent before it.
+fn within_budget<T>(result: Result<T>) -> Result<Option<T>> {
+    let is_stopped =
+        |error: &anyhow::Error| matches!(error.downcast_ref(), Some(TriageError::Stopped));
+    match result {
+        Err(error) if is_stopped(&error) && !interrupted()?.load(Relaxed) => Ok(None),
+        result => result.map(Some),
+    }
 }
 
 fn announce(finding: &Finding) {

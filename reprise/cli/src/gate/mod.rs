@@ -6,6 +6,7 @@
 //! with that build as its base. See journal/receipts.md.
 
 mod base;
+mod case;
 mod checkout;
 mod judge;
 mod known;

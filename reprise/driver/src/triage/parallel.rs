@@ -56,6 +56,16 @@ pub(crate) fn run_until(
     oracle.run_batch(plans, mode, &wanted)
 }
 
+/// Whether any of these plans gives a run that `is_sought`.
+pub(super) fn any_run(
+    oracle: &dyn Oracle,
+    plans: &[Plan],
+    is_sought: impl Fn(&Run) -> bool + Sync,
+) -> Result<bool, TriageError> {
+    let runs = run_until(oracle, plans, RunMode::Once, |_, run| is_sought(run))?.runs;
+    Ok(runs.iter().flatten().any(is_sought))
+}
+
 /// Does some work for each item, on up to `jobs` threads. The results are in the items' order.
 pub(super) fn each_on_threads<Item: Sync, Done: Send>(
     jobs: usize,

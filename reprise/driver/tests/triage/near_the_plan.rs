@@ -140,6 +140,18 @@ fn a_perfect_twin_has_a_true_receipt_and_is_blamed_once_the_old_bug_is_fixed() {
     assert_eq!(origin([&fixed, &twin_alone], &crash_for(1_000), 0), Introduced);
 }
 
+#[test]
+fn a_new_bug_is_blamed_though_its_plan_waits_for_a_call_of_the_first_boot() {
+    let made_at = Span::micros(300);
+    let crash_point = serde_json::from_str(r#"{"before": "create lock"}"#).unwrap();
+    let fault = Fault { at: Span::micros(199), crash_point, ..crash_for(1) };
+    let [sound, old, new] = [(0, false), (0, true), (1, true)].map(|(edit, has_bug)| {
+        ruled(edit, move |it, draw| has_bug && it.at < made_at && draw < 900)
+    });
+    assert_eq!(origin([&sound, &new], &fault, 0), Introduced);
+    assert_eq!(origin([&old, &new], &fault, 0), Inherited);
+}
+
 /// A toy that fails every other run in which a node crashes after one of these numbers of calls.
 fn windows(edit: u64, calls: &'static [u32]) -> Ruled {
     ruled(edit, |it, draw| draw < 500 && it.crash_point.iter().any(|it| calls.contains(&it.skip)))

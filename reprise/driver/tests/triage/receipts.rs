@@ -143,3 +143,18 @@ fn an_earlier_receipt_is_not_confirmed_by_another_bug_in_its_words() {
     assert!(brought_back(&sound, &with_first));
     assert!(!brought_back(&sound, &sound) && !brought_back(&with_first, &with_first));
 }
+
+#[test]
+fn symptoms_that_are_judged_side_by_side_end_where_a_single_job_would() {
+    for jobs in [1, 3, 16] {
+        let mut toy = Toy::with(&[]);
+        toy.jobs = jobs;
+        // The work on the items after the last that is needed ends only by being stopped.
+        let work = |change: Change<'_>, &item: &u64| {
+            while item > 2 && change.head.run(&plan(item, [])).is_ok() {}
+            item
+        };
+        let change = Change { base: &toy, head: &toy };
+        assert_eq!(change.side_by_side(&[0, 1, 2, 3, 4], work, |&item| item == 2), [0, 1, 2]);
+    }
+}

@@ -7,7 +7,7 @@ use super::lenient::Lenient;
 use super::{Change, Receipt, is_shown};
 use crate::runner::Run;
 use crate::triage::known_bug::has_symptom;
-use crate::triage::parallel::{RunMode, run_until};
+use crate::triage::parallel::any_run;
 use crate::triage::vary::reroll;
 use crate::triage::{FailureType, KnownBug, Oracle, TriageError, Witness, reproduce};
 use reprise_plan::Plan;
@@ -87,13 +87,4 @@ fn show(
 fn under_some_lucks(plans: Vec<Plan>) -> Vec<Plan> {
     let rerolled = plans.iter().cycle().zip(0..).map(|(plan, luck)| reroll(plan, luck));
     plans.iter().cloned().chain(rerolled).take(TRIES_MAX).collect()
-}
-
-fn any_run(
-    build: &dyn Oracle,
-    plans: &[Plan],
-    is_sought: impl Fn(&Run) -> bool + Sync,
-) -> Result<bool, TriageError> {
-    let runs = run_until(build, plans, RunMode::Once, |_, run| is_sought(run))?.runs;
-    Ok(runs.iter().flatten().any(is_sought))
 }

@@ -10,6 +10,7 @@
 //! - `lenient` lets the base run plans that name what the change has added.
 //! - `earlier` asks both builds about the receipts of earlier comparisons.
 //! - `behind` finds the failures that a run's first one hides.
+//! - `side_by_side` shares the cores among symptoms.
 
 mod behind;
 mod earlier;
@@ -19,6 +20,7 @@ mod no_verdict;
 mod places;
 mod receipts;
 mod screen;
+mod side_by_side;
 
 pub use behind::symptoms;
 pub use no_verdict::OtherLucks;

@@ -15,7 +15,7 @@ use crate::triage::vary::{
     KeyedRng, aimed_by_role, forget_sites, jittered, vary, with_capped_load,
 };
 use crate::triage::{FailureType, KnownBug, ShrunkFailure, TriageError, Witness};
-use reprise_plan::{Catalog, Failure, Plan};
+use reprise_plan::{Catalog, Failure, Plan, Span};
 use std::collections::BTreeSet;
 
 const ROUND: usize = 32;
@@ -36,6 +36,8 @@ pub(super) const VARIATIONS_MAX: usize = 2_048;
 pub(super) const EVENTS_MAX: u64 = 100_000_000;
 /// An answer that is still in doubt gets this many times more.
 pub(super) const UNDECIDED_FACTOR: u64 = 8;
+/// What a node does so soon after the run begins may be part of its boot.
+const BOOT_MAX: Span = Span::secs(1);
 
 /// The runs so far.
 pub(super) struct Near<'a> {
@@ -306,7 +308,19 @@ impl Change<'_> {
 /// A variation of a plan, with timing that does not favour the build on which that was found.
 pub(super) fn variation(plan: &Plan, catalog: &Catalog, number: usize) -> Plan {
     let varied = forget_sites(vary(plan, catalog, number as u64));
-    jittered(with_capped_load(varied, plan), &mut KeyedRng::new(plan.luck, number as u64))
+    let rng = &mut KeyedRng::new(plan.luck, number as u64);
+    let mut varied = jittered(with_capped_load(varied, plan), rng);
+    // The first boot does not move, so a fault that waits for one of its calls would never strike if it did.
+    if rng.one_in(2) {
+        for (fault, own) in varied.faults.iter_mut().zip(&plan.faults) {
+            let since_boot = own.at.saturating_sub(plan.starts_at);
+            let waits = own.on.is_some() || own.crash_point.iter().any(|it| it.before.is_some());
+            if waits && since_boot < BOOT_MAX {
+                fault.at = since_boot;
+            }
+        }
+    }
+    varied
 }
 
 /// The evidence against the change.

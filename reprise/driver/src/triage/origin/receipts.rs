@@ -41,6 +41,7 @@ const REPEATS_PER_SUSPECT: usize = 8;
 const LEARNING_EVENTS_MAX: u64 = 15_000_000;
 
 /// A bug that the hunt was told to ignore.
+#[derive(Clone)]
 pub struct Known {
     /// Its filter.
     pub bug: KnownBug,
