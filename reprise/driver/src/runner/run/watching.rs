@@ -29,8 +29,7 @@ impl Runner {
 
     /// The shapes of the functions that run in any of these plans.
     pub(crate) fn shapes_that_run(&mut self, plans: &[Plan]) -> Result<BTreeSet<u64>, RunError> {
-        let mut functions = self.functions(&[])?;
-        functions.retain(|function| !function.code.is_empty());
+        let functions = self.functions(&[])?;
         let mut watched = vec![Vec::new(); self.guest_files()?.len()];
         for function in &functions {
             let file = watched.get_mut(function.file_number);
