@@ -101,6 +101,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Precedents and abstract states](precedents-and-states.md)
 - [Sequels and twists](sequels-and-twists.md), and other ways to make a plan
 - [Where a hunt's time goes](where-a-hunts-time-goes.md), and whether other shares would find more
+- [Wide and long hunts](wide-and-long-hunts.md)
 - [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
