@@ -60,6 +60,8 @@ Each pair of builds made the same runs, side by side on a fully loaded machine, 
 | Change | System | Core-seconds before | After | Gain |
 |---|---|--:|--:|--:|
 | `DurableWrites` remembers how far it has searched each disk for each value, and searches forwards | OmniPaxos, 1,000 short runs | 9.59 | 5.98 | 1.60 |
+| The same | Raft, 2,000 short runs, twice | 14.2, 14.5 | 13.0, 13.0 | 1.10 |
+| Counts that are fresh, in place of those of 434 commits before | Raft, the same runs | 13.0, 13.0 | 11.3, 11.6 | 1.13 |
 | The store finds its usual link among the ten chains of three, and once for each judgement | chainkv, 600 short runs | 30.2 | 26.4 | 1.14 |
 
 `DurableWrites` had searched every file backwards, which has no vector code, for every write in doubt at every confirmation. That was 40% of a hunt of OmniPaxos, and 10% of one of Raft.
