@@ -60,3 +60,27 @@ fn the_chain_stays_while_all_nodes_are_short_of_cpu() {
 fn the_chain_stays_while_all_nodes_pause_for_400_to_700_ms_at_a_time() {
     (5..20).for_each(starve_all);
 }
+
+/// The pauses have the period of the tick. They try each phase for three seconds, so for one such spell every
+/// heartbeat from some peer waits through a whole pause.
+#[test]
+fn the_chain_stays_beside_a_node_that_pauses_for_80_ms_four_times_a_second() {
+    for seed in 0..3 {
+        let mut lab = Lab::with_latencies(seed, Span::micros(50), Span::micros(50));
+        lab.recover(&ALL);
+        lab.wait(Span::secs(3));
+        let order = lab.order_of_chain();
+        let (victim, gateway) = (order[2 * seed as usize], order[1]);
+        let promised = lab.field(gateway, "promised");
+        for phase in (0..250).step_by(2) {
+            for _ in 0..12 {
+                lab.pause(&[victim]);
+                lab.wait(Span::millis(80));
+                lab.resume(&[victim]);
+                lab.wait(Span::millis(170));
+            }
+            assert_eq!(lab.field(gateway, "promised"), promised, "seed {seed}, phase {phase}");
+            lab.wait(Span::millis(2));
+        }
+    }
+}

@@ -196,14 +196,16 @@ impl Peers {
         })
     }
 
-    /// The same, or the mean of each link's trials if that is longer.
+    /// The same, or the mean of each link's trials if that is longer. A heartbeat counts only as far as the
+    /// latest trials bear it out, since every one of them may meet a pause that has the tick's period.
     pub(super) fn link_times(&self, now: Instant) -> [Span; NODES] {
         let mut times = self.round_trips(now);
         for (peer, time) in all_nodes().zip(&mut times) {
             let loaded_at = self.loaded_at[peer.index()];
             let was_loaded = loaded_at.is_some_and(|at| now.since(at) < TRIAL_MEMORY);
             let excused = (QUEUEING * 2 + self.allowance(peer, now)) * u64::from(was_loaded);
-            *time = self.trials.mean(peer, excused, now).max(*time);
+            let borne_out = self.trials.quickest_lately(peer).map_or(*time, |it| it.min(*time));
+            *time = self.trials.mean(peer, excused, now).max(borne_out);
         }
         times
     }

@@ -39,6 +39,11 @@ impl Trials {
         }
     }
 
+    /// The quicker of the last two that this peer has answered.
+    pub(super) fn quickest_lately(&self, peer: NodeId) -> Option<Span> {
+        self.0.iter().rev().filter_map(|trial| trial.took[peer.index()]).take(2).min()
+    }
+
     /// The mean round trip, less what is `excused` of each. Trials that were not made count as quick.
     pub(super) fn mean(&self, peer: NodeId, excused: Span, now: Instant) -> Span {
         let made = self.0.iter().filter(|trial| trial.asked.contains(peer));
