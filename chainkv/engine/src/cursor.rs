@@ -9,7 +9,8 @@ use bytes::Bytes;
 use std::cmp::Ordering;
 use std::sync::Arc;
 
-const READ_AHEAD_MAX: u64 = 512 << 10;
+/// The runs of one walk share this, since the four parts of a merge may each walk nine.
+const READ_AHEAD_BYTES: u64 = 1 << 20;
 
 /// A block, and a place in it.
 #[derive(Default)]
@@ -44,18 +45,19 @@ struct Cursor<'a> {
     data: Step,
     /// Bytes of the present table that have not been checked yet, and their offset.
     ahead: (u64, Bytes),
+    ahead_max: u64,
 }
 
 impl<'a> Cursor<'a> {
     /// At the first entry whose key is at least `key`.
-    fn seek(tables: &'a [Arc<Table>], key: &[u8]) -> Result<Cursor<'a>> {
+    fn seek(tables: &'a [Arc<Table>], key: &[u8], ahead_max: u64) -> Result<Cursor<'a>> {
         let tables = &tables[tables.partition_point(|table| *table.info.last < *key)..];
         let Some(table) = tables.first() else { return Ok(Cursor::default()) };
         let top = Step::floor(table.block(table.info.top, Priority::Index)?, key);
         let partition: Partition = top.block.child(top.at);
         let index = Step::floor(table.block(partition.index, Priority::Index)?, key);
         let data = Step::floor(table.block(index.block.child(index.at), Priority::Data)?, key);
-        let mut cursor = Cursor { tables, top, index, data, ahead: Default::default() };
+        let mut cursor = Cursor { tables, top, index, data, ahead: Default::default(), ahead_max };
         if cursor.entry().0 < key {
             cursor.advance()?;
         }
@@ -93,7 +95,7 @@ impl<'a> Cursor<'a> {
         let (table, (offset, bytes)) = (&self.tables[0], &mut self.ahead);
         let held = bytes.len() as u64;
         if at.offset + at.length > *offset + held {
-            let length = (4 * held).min(READ_AHEAD_MAX).min(table.bytes() - at.offset);
+            let length = (4 * held).min(self.ahead_max).min(table.bytes() - at.offset);
             *bytes = table.file.read_unchecked(at.offset, length.max(at.length))?;
             *offset = at.offset;
         }
@@ -109,7 +111,9 @@ pub fn walk<'a>(
     first: &[u8],
     mut visit: impl FnMut(Entry<'_>, u64) -> Result<bool>,
 ) -> Result<()> {
-    let cursors = runs.into_iter().map(|tables| Cursor::seek(tables, first));
+    let runs = Vec::from_iter(runs);
+    let ahead_max = READ_AHEAD_BYTES / runs.len().max(2) as u64;
+    let cursors = runs.into_iter().map(|tables| Cursor::seek(tables, first, ahead_max));
     let (mut cursors, mut holders) = (cursors.collect::<Result<Vec<_>>>()?, Vec::new());
     let mut walked = 0;
     loop {

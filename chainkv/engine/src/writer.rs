@@ -80,8 +80,12 @@ struct TableWriter {
 
 impl TableWriter {
     fn create(files: &Arc<Files>, first: &[u8]) -> Result<TableWriter> {
+        let mut output = Output::create(files)?;
+        // A buffer that doubled would end twice as large, and leave all its earlier sizes with the allocator.
+        let held = UNSYNCED_BYTES.min(files.settings.table_bytes as usize);
+        output.buffer.reserve_exact(held + held / 16);
         Ok(TableWriter {
-            output: Output::create(files)?,
+            output,
             // Scaled, so that the tiny tables of a simulation have several partitions too.
             block_bytes: (files.settings.table_bytes / 8).min(BLOCK_BYTES) as usize,
             data: BlockBuilder::default(),

@@ -8,8 +8,9 @@ use std::time::Duration;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// As long as the allocator would wait by itself.
-const PURGE_GAP: Duration = Duration::from_secs(4);
+/// Each job has a thread and pages of its own, so what one frees is seldom used again at once. A few
+/// seconds of checkpoints and merges leave as much unused as a small node's whole cache.
+const PURGE_GAP: Duration = Duration::from_millis(250);
 /// So much longer that nothing is left for it to purge by itself.
 const OWN_DELAY_MS: c_long = 3_600_000;
 
