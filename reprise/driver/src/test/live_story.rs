@@ -2,8 +2,9 @@
 
 use super::error::Error;
 use super::project::Project;
+use super::replies::Received;
 use super::story::{PATIENCE, check_role, until_role};
-use super::teller::{Received, Teller, field_of};
+use super::teller::{Teller, field_of};
 use super::{Simulation, Story, Who};
 use reprise_plan::script::{Files, Watch};
 use reprise_plan::{Action, Outcome, Span};
@@ -91,7 +92,7 @@ impl LiveStory {
     /// What has come back so far.
     #[track_caller]
     pub fn received(&self, connection: Connection) -> Received {
-        self.with(|teller| teller.look().map(|()| teller.replies[connection.0].clone()))
+        self.with(|teller| teller.look().map(|()| teller.read(connection.0).clone()))
     }
 
     /// A value in a machine's `System::status`, or nothing if it is down. Machines are numbered as

@@ -26,6 +26,7 @@ mod error;
 mod live_story;
 mod own_package;
 mod project;
+mod replies;
 mod saved;
 mod schedule;
 mod simulation;
@@ -34,11 +35,11 @@ mod story_file;
 mod teller;
 
 pub use live_story::{Connection, FaultId, LiveStory};
+pub use replies::Received;
 pub use reprise_plan::script::{Bytes, Files};
 pub use reprise_plan::{Action, Chance, NodeId, Outcome, Pick, Span, Target, Throttle};
 pub use simulation::Simulation;
 pub use story::{Story, Who};
-pub use teller::Received;
 #[doc(hidden)]
 pub use {error::Error, saved::Saved};
 

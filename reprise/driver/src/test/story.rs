@@ -296,10 +296,10 @@ fn ask(teller: &mut Teller, to: &Target, request: &[u8], expected: &[u8]) -> Res
     let connection = teller.send(to.clone(), request);
     let asked_at = teller.now();
     let may_yet_match = |got: &[u8]| got.len() < expected.len() && expected.starts_with(got);
-    while may_yet_match(&teller.replies[connection].bytes)
+    while may_yet_match(&teller.read(connection).bytes)
         && teller.await_change(Watch::Replies, asked_at + PATIENCE)?
     {}
-    let got = &teller.replies[connection].bytes[..];
+    let got = &teller.read(connection).bytes[..];
     if got.starts_with(expected) {
         return Ok(());
     }

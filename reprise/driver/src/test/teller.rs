@@ -3,26 +3,21 @@
 //! Requests are handed to the run as it goes. Faults cannot be, since the simulator must know each
 //! one's end when it strikes. So after a change of faults the run begins again, as soon as the story
 //! next looks at it. What the story sees is therefore always a run of its plan so far.
+//!
+//! A new fault can change the moments before it: a kill holds back a job that it would fall in. That ends
+//! the story only if it takes back bytes that the story has read.
 
 use super::error::Error;
+use super::replies::{Received, Replies};
 use super::schedule::Schedule;
 use crate::runner::{Build, Runner, StoryProcess};
-use reprise_plan::script::{Bytes, Cue, Files, ReplyPart, Scene, Script, ScriptedRequest, Watch};
+use reprise_plan::script::{Bytes, Cue, Files, Scene, Script, ScriptedRequest, Watch};
 use reprise_plan::{NodeId, Plan, Span, Target};
 use std::collections::HashMap;
 
 /// When the calm begins, while the story's end is not known.
 const HORIZON: Span = Span::secs(3_600);
 const TICK: Span = Span::micros(1);
-
-/// What has arrived on one of a story's connections.
-#[derive(Clone, Debug, Default)]
-pub struct Received {
-    /// All the bytes so far.
-    pub bytes: Vec<u8>,
-    /// When the last of them came.
-    pub at: Span,
-}
 
 pub struct Teller {
     runner: Runner,
@@ -41,9 +36,7 @@ pub struct Teller {
     /// How many of the texts and the sends it has.
     given: (usize, usize),
     scene: Option<Scene>,
-    /// Every part of a reply that any run has shown, and how many of them this run has.
-    parts: (Vec<ReplyPart>, usize),
-    pub replies: Vec<Received>,
+    replies: Replies,
     pub exits: Vec<usize>,
 }
 
@@ -60,8 +53,7 @@ impl Teller {
             is_current: false,
             given: (0, 0),
             scene: None,
-            parts: (Vec::new(), 0),
-            replies: Vec::new(),
+            replies: Replies::default(),
             exits: Vec::new(),
         }
     }
@@ -115,8 +107,13 @@ impl Teller {
         let next = self.texts.len();
         let text = *self.texts.entry(Bytes(bytes.into())).or_insert(next);
         self.sends.push((text, self.schedule.now, to));
-        self.replies.push(Received::default());
+        self.replies.open();
         self.sends.len() - 1
+    }
+
+    /// What had arrived on a connection when the story last looked.
+    pub fn read(&mut self, connection: usize) -> &Received {
+        self.replies.read(connection)
     }
 
     /// Brings the run up to the present.
@@ -174,10 +171,11 @@ impl Teller {
             if !scene.is_first {
                 self.process = Some(process);
                 self.exits.append(&mut scene.exits);
-                scene.replies.drain(..).try_for_each(|part| self.take(part))?;
+                self.replies.take(scene.replies.drain(..))?;
                 return Ok(self.scene.insert(scene));
             }
-            (self.given, self.parts.1, self.exits) = Default::default();
+            (self.given, self.exits) = Default::default();
+            self.replies.begin_again();
             next = process.go_on(self.with_requests(&cue));
         }
     }
@@ -193,28 +191,6 @@ impl Teller {
         let wanted = self.texts.iter().filter(|&(_, &number)| number >= first).take(texts.len());
         wanted.for_each(|(text, number)| texts[number - first] = text.clone());
         texts
-    }
-
-    fn take(&mut self, part: ReplyPart) -> Result<(), Error> {
-        let (known, seen) = &mut self.parts;
-        match known.get(*seen) {
-            Some(known) if *known == part => {}
-            Some(known) => {
-                return Err(Error::Story(format!(
-                    "a later step changed the reply that it had seen at {}; the length of a \
-                     `duplicate` or a `swizzle` does that",
-                    known.at
-                )));
-            }
-            None => {
-                let reply = &mut self.replies[part.connection];
-                reply.bytes.extend(&part.bytes.0);
-                reply.at = part.at;
-                known.push(part);
-            }
-        }
-        *seen += 1;
-        Ok(())
     }
 
     /// Has no requests, since cues bring those.
