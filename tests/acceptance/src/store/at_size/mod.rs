@@ -135,7 +135,7 @@ impl Trial {
             Err(failure) => println!("FAILED {failure}"),
         }
         let passed = verdict.is_ok() && exits.is_empty();
-        if passed && read_back.is_ok() {
+        if verdict.is_ok() && read_back.is_ok() {
             fs::write(loaded, postcard::to_stdvec(&balances)?)?;
         }
         if passed { finished.and(read_back).map(|()| true) } else { Ok(false) }
