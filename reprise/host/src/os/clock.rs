@@ -2,6 +2,7 @@
 
 use crate::{Instant, Span, TimerId, WallTime};
 use rustix::time::{ClockId, clock_gettime};
+use std::time::Duration;
 
 fn micros(clock: ClockId) -> i64 {
     let time = clock_gettime(clock);
@@ -16,6 +17,11 @@ pub fn now() -> Instant {
 
 pub fn wall_time() -> WallTime {
     WallTime(micros(ClockId::Realtime))
+}
+
+/// The processor time that this thread has used.
+pub fn used_by_thread() -> Duration {
+    Duration::from_micros(micros(ClockId::ThreadCPUTime).unsigned_abs())
 }
 
 /// When each timer is due, indexed by its ID.

@@ -2,7 +2,7 @@
 //! behind a checkpoint. Idle threads are reused.
 
 use crate::Event;
-use crate::os::EXIT_TO_RESTART;
+use crate::os::{EXIT_TO_RESTART, clock};
 use mio::Waker;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -10,7 +10,8 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
 /// A thread exits after a job this long. Allocators cache memory for the thread that allocated it,
-/// and release it only when that thread runs again or exits.
+/// and release it only when that thread runs again or exits. One that has mostly waited for the disk
+/// stays, or a slow disk would cost a new thread for every read.
 const LONG_JOB: Duration = Duration::from_millis(2);
 
 type Task = Box<dyn FnOnce() -> Event<'static> + Send>;
@@ -72,7 +73,9 @@ impl Worker {
                 // A node that outlived its job would wait for the answer forever.
                 let answer = catch_unwind(AssertUnwindSafe(task))
                     .unwrap_or_else(|_| std::process::exit(EXIT_TO_RESTART));
-                let is_spent = matches!(answer, Event::JobDone(_)) && began.elapsed() >= LONG_JOB;
+                let is_spent = matches!(answer, Event::JobDone(_))
+                    && began.elapsed() >= LONG_JOB
+                    && clock::used_by_thread() >= LONG_JOB;
                 // Sending fails only while the process ends, and the loop also wakes by itself.
                 let _ = self.finish.send((self.thread, answer));
                 let _ = self.waker.wake();
