@@ -231,6 +231,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [Reading a write's keys once](reading-once.md), and merging on four cores
+- [A small node's memory](a-small-nodes-memory.md): over half of it was free, and a slow disk cost a thread for each read
+- [Hunting the final store](hunting-the-final-store.md): five mistakes planted in reading once, and what hunts of the clean store still find
 - [The slowest requests](the-slowest-requests.md)
 
 ## The code and its tests

@@ -1,0 +1,44 @@
+# Hunting the final store
+
+**The problem.** The store had not been hunted since it began to [read each key once](reading-once.md), and no bug had been planted in that code.
+
+## Would a hunt notice a stale value?
+
+One build held five mistakes, of which a byte in the executable chose one. Each was hunted once, on one core. Each plan that failed passed with that byte at zero.
+
+| Mistake | Found as | Core-seconds |
+|---|---|--:|
+| A value is used though memory lacks some of the changes since (`is_covered`) | A lost write | 2.9 |
+| A carried value is preferred to a saved change | Replies differ | 0.3 |
+| Values that were given to one entry outlive a checkpoint | A stale read | 13 |
+| The gateway overlooks the changes that a checkpoint is writing | Replies differ | 0.4 |
+| The lineage and the series are not compared | Not found in 69 | |
+
+The last test may be a second line of defence. A request from another lineage is dropped as a message, and two series of one lineage differ only where a write has been lost already. Reading the code as a sceptic found no fault.
+
+## A node that pauses with the tick
+
+[The guess](trials-of-links.md#on-real-processes) was right. Pauses of 80 ms in every 250 can delay every heartbeat on one link, and either end may then leave. The existing test missed it: it tried one phase, and its network's own round trip raised the limit to the pause.
+The new one tries every phase for three seconds, on a quick network, and failed at once.
+
+| Option | Outcome |
+|---|---|
+| Time links by the pings' mean alone, once there are enough | Not built. It needs a count for "enough", and the mean cannot pass 625 ms, so a slow network's usual time would depend on who has enough. |
+| The shorter of the last two heartbeats | Not built. Both meet the pause. |
+| **A heartbeat counts only up to the quicker of the last two pings that were answered** | Built. A link that is always slow reads as before, and the mean still judges the others. |
+
+## What the hunts found
+
+None broke a safety property. Each of these is slow service, just beyond its limit.
+
+| Plan | Cause | Done |
+|---|---|---|
+| A narrow head, under a load near the chain's capacity | Probes took 1.9 s, the verdict 2 s, and the backlog 4 s more. | A narrow node's score now rises twice as fast while writes wait. Of 48 lucks 10 failed, and now 1, which is `backlog-outlasts-a-narrow-node`. |
+| A narrow node outside the chain | Writes were slowed for its copy until the same verdict, for 5.07 s. | The same change. It is `writes-are-slowed-for-a-narrow-copier`. |
+| Messages to one node are up to 3.9 s late, on a thin network | That node proposes, and begins again when a member is ahead, so its patience begins again too. Two lucks of 32 fail. | Open. Giving up once it has found itself slow saved too little, and was dropped. |
+| Entries of 64 KiB, log files of 20 KB, and syncs of 118 ms | Each entry needs a file and three syncs, as in `lost-entries-on-slow-disks`. | Open. A batch of at least 1 MiB breaks the promise that `segment_bytes` bounds a file, and was dropped. The default is 16 MiB. |
+
+## A story that ended by luck
+
+The first of those edits made `nemesis` fail, with "a later step changed the reply that it had seen". The store was right. A kill that falls in a job's wait makes the run start again with that job held back, which moved a sync, and so a reply that came 2 ms before the kill, by 192 µs.
+The teller compared the time and order of all replies, though the story had read none of them. It now demands only that each byte which the story has read is still there. The test is unchanged.
