@@ -18,7 +18,7 @@ The last test may be a second line of defence. A request from another lineage is
 
 ## A node that pauses with the tick
 
-[The guess](trials-of-links.md#on-real-processes) was right. Pauses of 80 ms in every 250 can delay every heartbeat on one link, and either end may then leave. The existing test missed it: it tried one phase, and its network's own round trip raised the limit to the pause.
+[The guess](trials-of-links.md#on-real-processes) was right. Pauses of 80 ms in every 250 can delay every heartbeat on one link, and either end may then leave. The existing test missed it: it tried one phase for each seed.
 The new one tries every phase for three seconds, on a quick network, and failed at once.
 
 | Option | Outcome |
@@ -33,10 +33,13 @@ None broke a safety property. Each of these is slow service, just beyond its lim
 
 | Plan | Cause | Done |
 |---|---|---|
-| A narrow head, under a load near the chain's capacity | Probes took 1.9 s, the verdict 2 s, and the backlog 4 s more. | A narrow node's score now rises twice as fast while writes wait. Of 48 lucks 10 failed, and now 1, which is `backlog-outlasts-a-narrow-node`. |
-| A narrow node outside the chain | Writes were slowed for its copy until the same verdict, for 5.07 s. | The same change. It is `writes-are-slowed-for-a-narrow-copier`. |
+| A narrow head, under a load near the chain's capacity | Probes took 1.9 s, the verdict 2 s, and the backlog 4 s more. | Open, as `backlog-outlasts-a-narrow-node`. Of 48 lucks, 10 fail. |
+| A narrow node outside the chain | Writes were slowed for its copy until the same verdict, for 5.07 s. | Open. [Its plan](hunting-the-final-store.narrow-copier.plan.json) fails under 1 luck of 49. |
 | Messages to one node are up to 3.9 s late, on a thin network | That node proposes, and begins again when a member is ahead, so its patience begins again too. Two lucks of 32 fail. | Open. Giving up once it has found itself slow saved too little, and was dropped. |
 | Entries of 64 KiB, log files of 20 KB, and syncs of 118 ms | Each entry needs a file and three syncs, as in `lost-entries-on-slow-disks`. | Open. A batch of at least 1 MiB breaks the promise that `segment_bytes` bounds a file, and was dropped. The default is 16 MiB. |
+
+[Doubling a narrow node's score](hunting-the-final-store.narrow.patch) while writes wait cut the first from 10 failures to 1, and the second to none. It was taken out again, since `thin-network-seems-stalled` then dropped a sound node.
+When a whole network becomes wide again, one link's last probe may still say that it is narrow, and the next comes two seconds later. So the verdict must not be quicker than that retry. Doubling only while the node's own backlog lasts has not been tried.
 
 ## A story that ended by luck
 

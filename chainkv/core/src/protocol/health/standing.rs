@@ -17,8 +17,8 @@ impl Health {
             None => self.score.saturating_sub(elapsed),
             // On probation, being slow a third of the time is enough to stay out.
             Some(_) if self.slow.is_some() => self.score + elapsed * 2,
-            // A link that holds up the chain is not given as long to recover.
-            Some(Slowness::Link) if self.holds_up_chain(now) => self.score + elapsed * 2,
+            // A link that keeps anything from committing is not given as long to recover.
+            Some(Slowness::Link) if self.has_chain_stopped(now) => self.score + elapsed * 2,
             Some(_) => self.score + elapsed,
         };
         self.score = score;
@@ -33,13 +33,6 @@ impl Health {
         } else if score >= slow_for && cause.is_some() {
             self.become_slow(now, cause);
         }
-    }
-
-    /// To be found narrow has already taken over a second of probes, so then it is enough that writes wait.
-    fn holds_up_chain(&self, now: Instant) -> bool {
-        let writes_wait =
-            || self.is_chain_late || self.peers.heard(now).any(|(_, peer)| peer.slows_writes);
-        self.has_chain_stopped(now) || (self.narrow.contains(self.me) && writes_wait())
     }
 
     /// A member's word that its links are slow must come over those links, and may be seconds late. So its
