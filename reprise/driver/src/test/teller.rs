@@ -5,7 +5,8 @@
 //! next looks at it. What the story sees is therefore always a run of its plan so far.
 //!
 //! A new fault can change the moments before it: a kill holds back a job that it would fall in. That ends
-//! the story only if it takes back bytes that the story has read.
+//! the story only if it takes back bytes that the story has read. It is not told if a reply merely comes
+//! earlier or later within that job's time.
 
 use super::error::Error;
 use super::replies::{Received, Replies};
