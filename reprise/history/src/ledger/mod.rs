@@ -20,6 +20,7 @@ const IN_DOUBT_MAX: usize = 12;
 const REORDERED_MAX: usize = 3;
 /// Evidence lists this many of an account's latest transfers.
 const SHOWN_MAX: usize = 8;
+const MISCOUNTED: &str = "lost or repeated transfer";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
@@ -124,10 +125,7 @@ fn check_accounts(
                         let is_stale = ends_right && account.once_held(balance - opening, settled);
                         let (anomaly, remark) = match is_stale {
                             true => ("stale read", "it held that earlier. Its last read is right"),
-                            false => (
-                                "lost or repeated transfer",
-                                "those in doubt do not explain the difference",
-                            ),
+                            false => (MISCOUNTED, "those in doubt do not explain the difference"),
                         };
                         if run.seeks(anomaly) {
                             let summary = format!(
@@ -135,7 +133,11 @@ fn check_accounts(
                                  {remark}.",
                                 opening + account.change
                             );
-                            return Err(account.anomaly(run, anomaly, summary, call));
+                            let suspect = account.suspect(balance - opening, settled);
+                            return Err(match suspect.filter(|_| !is_stale) {
+                                Some(suspect) => account.blame(run, suspect, summary, call),
+                                None => account.anomaly(run, anomaly, summary, call),
+                            });
                         }
                         wrong.insert(call);
                     } else if balance < 0 && !ledger.may_overdraw {
@@ -255,6 +257,31 @@ impl Account {
             earlier += self.due[count].1;
             has_subset(&effects, [sum(-1), sum(1)], wanted)
         })
+    }
+
+    /// The transfer whose loss or repetition would explain a change, if only one of the latest would.
+    fn suspect(&self, change: i128, settled: usize) -> Option<(CallId, &'static str)> {
+        let latest = self.due.iter().rev().take(2 * SHOWN_MAX);
+        let mut suspects = latest
+            .flat_map(|&(call, effect)| [(call, effect, "lost"), (call, -effect, "counted twice")])
+            .filter(|(_, error, _)| self.explains(change + error, settled) == Some(true));
+        let (call, _, fate) = suspects.next()?;
+        suspects.next().is_none().then_some((call, fate))
+    }
+
+    /// Its evidence names no other transfer, so that an explanation follows this one.
+    fn blame(&self, run: &Run, suspect: (CallId, &str), summary: String, read: CallId) -> Failure {
+        let (name, fate) = (run.subject(suspect.0), suspect.1);
+        let attempts = run.calls(Verb::Transfer).filter(|&it| run.subject(it) == name);
+        let attempts = attempts.filter(|&it| Some(run.began(it)) < run.confirmed[read]);
+        let latest = Vec::from_iter(attempts).into_iter().rev().take(SHOWN_MAX);
+        let mut failure =
+            run.anomaly(MISCOUNTED, summary, latest.chain(self.last_read).chain([read]));
+        if let Failure::Broken(anomaly) = &mut failure {
+            let name = run.history.text(name);
+            anomaly.evidence.push(format!("The balance is explained if `{name}` was {fate}."));
+        }
+        failure
     }
 
     fn anomaly(&self, run: &Run, name: &'static str, summary: String, call: CallId) -> Failure {

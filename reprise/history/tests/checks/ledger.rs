@@ -40,6 +40,21 @@ fn each_anomaly_is_named() {
 }
 
 #[test]
+fn the_one_transfer_that_would_explain_a_balance_is_named() {
+    let evidence = |second, balance| {
+        let transfers = format!("1 transfer t1 a b 3; 1 ok; 1 transfer t2 a b {second}; 1 ok");
+        let report = try_report(LEDGER, &format!("{transfers}; 2 balances a; 2 ok {balance}"));
+        report.unwrap().anomalies[0].evidence.join("\n")
+    };
+    for (balance, fate) in [(9, "`t1` was lost."), (3, "`t1` was counted twice.")] {
+        let evidence = evidence(1, balance);
+        assert!(evidence.ends_with(fate) && !evidence.contains("t2"), "{evidence}");
+    }
+    let either = evidence(3, 7);
+    assert!(either.contains("t1") && either.contains("t2") && !either.contains("was"), "{either}");
+}
+
+#[test]
 fn a_balance_that_is_only_bounded_is_counted() {
     let doubts = (0..13).map(|it| format!("1 transfer t{it} a b 2")).join(";");
     let report =

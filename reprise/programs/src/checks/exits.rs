@@ -25,6 +25,8 @@ pub const NODE_EXIT: (&str, &str) =
 const LAST_WORDS_WITHIN: Span = Span::millis(50);
 /// A finding quotes this many of the last lines that the process printed.
 const QUOTED_LINES: usize = 8;
+/// An explanation shows only the start of longer evidence, and a program's last words matter most.
+const LAST_WORDS_LINES: usize = 6;
 /// A node has failed to restart when this many processes that began in the calm have failed.
 const FAILED_STARTS_MAX: u32 = 3;
 
@@ -267,7 +269,7 @@ impl Exits {
             "The node {node} exited with status {code}{after}. If it is meant to, add \
              `may_exit_with = [{code}]` to its table."
         );
-        let evidence = self.quote(node, QUOTED_LINES).collect();
+        let evidence = self.quote(node, LAST_WORDS_LINES).collect();
         let violation = Violation { evidence, ..Violation::new(NODE_EXIT.0, &symptom, summary) };
         Some(violation_on(world, node, violation))
     }
@@ -290,7 +292,7 @@ impl Exits {
         let summary = format!("The test command {path} on {machine} exited with status {code}.");
         let symptom = format!("{template}/{name} status {code}");
         let violation = Violation::new(composer::TEST_COMMAND.0, &symptom, summary);
-        let evidence = self.quote(*machine, QUOTED_LINES).collect();
+        let evidence = self.quote(*machine, LAST_WORDS_LINES).collect();
         violation_on(world, *machine, Violation { evidence, ..violation })
     }
 
