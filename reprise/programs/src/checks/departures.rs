@@ -13,7 +13,8 @@ const PATHS_MAX: usize = 8;
 /// How runtimes say that something is missing, in lower case and without spaces.
 const ABSENCES: [&str; 5] = ["nosuchfile", "notfound", "noclassdeffound", "cannotfind", "enoent"];
 /// Any busy machine does these to threads, so a set-up must stand them too.
-const ORDINARY_SCHEDULING: [FaultKind; 2] = [FaultKind::Preempt, FaultKind::ThreadStall];
+const ORDINARY_SCHEDULING: [FaultKind; 4] =
+    [FaultKind::Preempt, FaultKind::ThreadStall, FaultKind::AccessStall, FaultKind::SiteStall];
 
 #[derive(Default)]
 pub struct Departures {

@@ -19,6 +19,7 @@ mod sightings;
 mod size;
 mod specialists;
 mod strategy;
+mod stretch;
 
 pub(crate) use specialists::SPECIALISTS;
 
@@ -187,10 +188,10 @@ impl Search {
             let shorter = short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
             *short_calm = shorter.max(calm / 64);
         } else if outcome.ignored.is_none() {
-            *short_calm = match outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
-                true => longer,
-                false => short_calm.saturating_sub(step).max(calm / 64),
-            };
+            // A run that lengthens its own calm needs no retry, so the others need not pay for it.
+            if !outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
+                *short_calm = short_calm.saturating_sub(step).max(calm / 64);
+            }
             new = self.strategy.learn(prepared.candidate, observation);
         }
         let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);

@@ -10,6 +10,7 @@ use super::shares::{Shares, Spent};
 use super::sightings::Seen;
 use super::size::UsualSize;
 use super::specialists::{Context, SPECIALISTS};
+use super::stretch::Stretch;
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
@@ -71,6 +72,8 @@ pub(super) struct Strategy {
     /// The profile's, and then its variants'.
     families: Vec<Family>,
     usual_size: UsualSize,
+    /// For each specialist.
+    stretches: Vec<Stretch>,
     /// A running mean of what a turn costs, in events.
     usual_cost: u64,
     runs: u64,
@@ -90,6 +93,7 @@ impl Strategy {
         Strategy {
             families: families.collect(),
             usual_size: UsualSize::new(&rules, &catalog),
+            stretches: vec![Stretch::NONE; SPECIALISTS.len()],
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
             leads: Leads::default(),
@@ -128,7 +132,8 @@ impl Strategy {
     fn follow_lead(&mut self) -> Option<Plan> {
         let Strategy { rules, catalog, rng, features, leads, usual_size, .. } = self;
         let lead = Some(leads.next(rng)?);
-        let plan = hidden_damage::propose(&mut Context { rules, catalog, features, rng, lead })?;
+        let mut context = Context { rules, catalog, features, rng, lead, stretch: Stretch::NONE };
+        let plan = hidden_damage::propose(&mut context)?;
         usual_size.admit(&plan, rng).map(|_| plan)
     }
 
@@ -150,7 +155,8 @@ impl Strategy {
             Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
             None => (&*rules, features),
         };
-        let mut context = Context { rules, catalog, features, rng, lead: None };
+        let stretch = specialist.map_or(Stretch::NONE, |it| self.stretches[it]);
+        let mut context = Context { rules, catalog, features, rng, lead: None, stretch };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let made_by = specialist.filter(|_| plan.is_some());
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
@@ -209,6 +215,9 @@ impl Strategy {
         }
         if let Some(turn) = candidate.turn {
             self.charge(turn, cost / turn.shared_by);
+            if let Some((specialist, start)) = turn.made_by.zip(seen.cost_of_only_start) {
+                self.stretches[specialist].learn(start, cost);
+            }
             let earlier = self.runs.min(31);
             self.usual_cost =
                 (self.usual_cost * earlier + OVERHEAD + cost / turn.shared_by) / (earlier + 1);

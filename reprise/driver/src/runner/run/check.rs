@@ -76,11 +76,11 @@ impl Check<'_> {
         if first.run.outcome.is_some() {
             self.vary_history(there, was_new)?;
         }
-        // A crash needs no other second run than the one in a fresh process.
-        if first.run.outcome.is_some() {
+        // A crash needs no other second run than the one in a fresh process. Tracing allocates too, so only
+        // this run has its addresses in the opposite order, which executables cannot see.
+        if first.run.outcome.is_some() && (self.runner.has_handlers || !compares_text) {
             reruns.push_back((there, Tracing::Off));
         }
-        // Tracing allocates too, so only the run above has its addresses in the opposite order.
         if compares_text {
             reruns.push_back((there, Tracing::Discard));
         }

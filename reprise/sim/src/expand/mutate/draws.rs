@@ -251,7 +251,9 @@ impl<'a> Mutator<'a> {
         }
         let rules = &self.swarm.rules.faults;
         let weigh = |&kind: &FaultKind| Some((kind, self.weight(kind, rules.get(&kind)?)));
-        let weights: Vec<_> = self.kinds.iter().filter_map(weigh).collect();
+        // An `access_stall` makes its nodes several times dearer to run, so it is left to its specialist.
+        let cheap = self.kinds.iter().filter(|&&kind| kind != FaultKind::AccessStall);
+        let weights: Vec<_> = cheap.filter_map(weigh).collect();
         let mut ticket = self.rng.below(weights.iter().map(|(_, weight)| weight).sum());
         let (kind, _) = weights.into_iter().find(|&(_, weight)| {
             let rest = ticket.checked_sub(weight);

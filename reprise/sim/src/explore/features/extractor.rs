@@ -22,11 +22,15 @@ const EVENTS_PER_BLOCKING_CALL: u64 = 25;
 const STEPS_PER_EVENT: u64 = 1_000;
 /// With more faults than this, little of what happens during a step is due to it.
 const REHEARSAL_FAULTS_MAX: usize = 5;
+/// A census watches so many steps of the nodes' first lives between them, and a node's share in each later life.
+const CENSUS_STEPS: u64 = 1 << 25;
 
 #[derive(Clone, Default)]
 struct Node {
     /// The event that started its process.
     booted: u64,
+    /// Its steps that a census has watched since then.
+    watched_steps: u64,
     /// Its latest marker or fault.
     latest: u64,
     /// For each marker, when it will next count, and how often it has.
@@ -55,6 +59,10 @@ pub(in crate::explore) struct Extractor<'a> {
     events: u64,
     blocking_calls: u64,
     steps: u64,
+    /// The node whose event this is, if a census is watching it.
+    watched: Option<NodeId>,
+    /// What the run had cost when the system was first at work, and whether a node has started since.
+    start: Option<(u64, bool)>,
     /// When each event was, and on which node.
     history: Vec<(Span, NodeId)>,
     /// The first events of the last idle gap and of this one, and when this one ends.
@@ -101,6 +109,8 @@ impl<'a> Extractor<'a> {
             events: 0,
             blocking_calls: 0,
             steps: 0,
+            watched: None,
+            start: None,
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
@@ -127,7 +137,34 @@ impl<'a> Extractor<'a> {
     }
 
     pub fn finish(self) -> RunFeatures {
-        RunFeatures { cost: self.cost(), settled: Some(self.present), ..self.seen }
+        let cost_of_only_start = self.start.filter(|start| !start.1).map(|start| start.0);
+        RunFeatures {
+            cost: self.cost(),
+            cost_of_only_start,
+            settled: Some(self.present),
+            ..self.seen
+        }
+    }
+
+    /// Finds where the start ends, and whether a census is to watch this event.
+    fn note_costs(&mut self, handler: &Handler) {
+        if self.start.is_none() && self.is_serving && handler.at >= self.idle_gap * 2 {
+            self.start = Some((self.cost(), false));
+        }
+        self.watched = None;
+        let Actor::Node(machine) = handler.actor else { return };
+        let count = self.nodes.len() as u64;
+        let Some(node) = self.nodes.get_mut(machine.index()) else { return };
+        if handler.kind == EventKind::Boot {
+            node.watched_steps = 0;
+            self.start.iter_mut().for_each(|start| start.1 = true);
+        }
+        // The first start runs much code that never runs again, and no fault strikes in the calm.
+        let is_watched = self.seen.visits.is_some()
+            && self.is_serving
+            && (self.idle_gap..self.calm_at).contains(&handler.at)
+            && node.watched_steps * count < CENSUS_STEPS;
+        self.watched = is_watched.then_some(machine);
     }
 
     fn is_node(&self, machine: NodeId) -> bool {
@@ -275,6 +312,7 @@ impl Watcher for Extractor<'_> {
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
         (self.events, self.present.at) = (handler.number, handler.at);
+        self.note_costs(handler);
         if self.signals == 0 {
             return;
         }
@@ -354,8 +392,7 @@ impl Watcher for Extractor<'_> {
     }
 
     fn wants_visits(&self, machine: NodeId) -> bool {
-        // The first start runs much code that never runs again.
-        self.seen.visits.is_some() && self.is_node(machine) && self.present.at >= self.idle_gap
+        self.watched == Some(machine)
     }
 
     fn visited(&mut self, visit: reprise_host::Visit, name: &dyn Fn() -> Option<String>) {
@@ -372,6 +409,9 @@ impl Watcher for Extractor<'_> {
 
     fn computed(&mut self, steps: u64) {
         self.steps += steps;
+        if let Some(node) = self.watched {
+            self.nodes[node.index()].watched_steps += steps;
+        }
     }
 
     fn reached(&mut self, node: NodeId, point: DiskPoint) {
