@@ -210,7 +210,7 @@ pub struct FunctionShape {
 }
 
 /// A thread's visit to a [`StallSite`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Visit {
     /// The same for each visit to that site, on any node that runs the same files.
     pub key: u64,
@@ -220,6 +220,8 @@ pub struct Visit {
     pub is_atomic: bool,
     /// Whether threads have been seen to communicate through it.
     pub is_shared: bool,
+    /// Whether it has used a writable mapping of a file, or memory that processes share.
+    pub is_mapped: bool,
 }
 
 /// What is being collected from an event, so that a node can skip work whose result is not needed.

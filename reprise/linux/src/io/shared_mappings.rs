@@ -206,6 +206,13 @@ impl GuestProcess {
         shared.map(|it| (it.range.clone(), it.file.inode, it.file.offset))
     }
 
+    /// Whether it can store to an address through which another process could see that.
+    pub fn shares_writable_memory_at(&self, address: u64) -> bool {
+        let mut mappings = self.shared_mappings.iter();
+        mappings.any(|it| !it.is_private && it.is_writable() && it.range.contains(&address))
+            || self.memory.marks.shared.contains(address)
+    }
+
     /// The inode and the offset of the byte that is shared at an address.
     pub fn shared_byte(&self, address: u64) -> Option<(u64, u64)> {
         let (range, inode, offset) = self.shared_files().find(|it| it.0.contains(&address))?;

@@ -85,21 +85,22 @@ impl Running<'_> {
             (Numbering::of(&processes[*current_process]), threads[*current].ordinal);
         let watched = census.accesses.entry(thread).or_default();
         *watched = (period, room - left + if watched.0 == period { watched.1 } else { 0 });
+        let is_mapped = |address| processes[*current_process].shares_writable_memory_at(address);
         let mut news = Vec::new();
         for access in (left + 1..=room).rev().map(|place| arena.processor.logged(place)) {
             census.shared.get_or_insert_with(SharedSites::new).learn(access, thread, &numbering);
             let recent = &mut census.recent[access.site as usize % RECENT_SITES];
             if std::mem::replace(recent, (access.site, period)) != (access.site, period) {
                 news.extend(
-                    census
-                        .count(access.site, period)
-                        .map(|is_steady| (access.site, is_steady, false)),
+                    census.count(access.site, period).map(|is_steady| {
+                        (access.site, is_steady, false, is_mapped(access.address))
+                    }),
                 );
             }
         }
         let shared = census.shared.iter_mut().flat_map(|shared| shared.news.drain(..));
-        for (site, is_steady, is_shared) in
-            news.into_iter().chain(shared.map(|(site, _)| (site, false, true)))
+        for (site, is_steady, is_shared, is_mapped) in
+            news.into_iter().chain(shared.map(|(site, _)| (site, false, true, false)))
         {
             let Some(module) = processes[*current_process].memory.module_at(site) else { continue };
             let (file, address) = (&module.executable, site - module.base);
@@ -108,7 +109,8 @@ impl Running<'_> {
                 let name = file.has_function_at(address).then(|| file.site_name(address));
                 name.filter(|name| !is_runtime(&file.name, name))
             };
-            let visit = Visit { key, is_steady, is_shared, is_atomic: file.is_atomic(address) };
+            let visit =
+                Visit { key, is_steady, is_shared, is_mapped, is_atomic: file.is_atomic(address) };
             machine(self.host).visited_site(visit, &name);
         }
     }
@@ -132,8 +134,7 @@ impl Running<'_> {
                     .for_each(|name| machine.storing_through(&name));
             }
             let name = || Some(format!("{}#{stack:08x}", call.name()));
-            self.machine()
-                .visited_site(Visit { key, is_steady, is_atomic: false, is_shared: false }, &name);
+            self.machine().visited_site(Visit { key, is_steady, ..Visit::default() }, &name);
         }
     }
 }

@@ -4,18 +4,33 @@
 //! [watched copies](crate::memory), which change nothing that they can see. The run after it has as
 //! few patches as it can, and is a departure if one that was read is still among them.
 
-use super::Running;
+use super::{Kernel, Running};
 use crate::Report;
 use crate::sys::PAGE;
 use crate::sys::switch::{Exit, LOG_ENTRIES};
 use reprise_host::Patches;
 
-/// So many accesses are watched in each life of a node. A self-test comes at the start, and this is
-/// enough for one of many megabytes.
+/// So many accesses are watched after a program or a library is loaded. A self-test comes at its start,
+/// and this is enough for one of many megabytes.
+const ACCESSES_PER_LOAD: u64 = 1 << 24;
+/// The most in one life of a node.
 const ACCESSES_MAX: u64 = 1 << 26;
 
-pub(super) fn accesses_to_watch(patches: Patches) -> u64 {
-    if patches == Patches::Noting { ACCESSES_MAX } else { 0 }
+/// How many more accesses are to be watched.
+#[derive(Default)]
+pub(super) struct ReadWatch {
+    left: u64,
+    spent: u64,
+}
+
+impl Kernel {
+    /// Called when a program or a library is loaded.
+    pub(super) fn watch_new_code(&mut self) {
+        if self.patches == Patches::Noting {
+            let watch = &mut self.read_watch;
+            watch.left = ACCESSES_PER_LOAD.min(ACCESSES_MAX.saturating_sub(watch.spent));
+        }
+    }
 }
 
 impl Running<'_> {
@@ -28,7 +43,7 @@ impl Running<'_> {
 
     #[inline(always)]
     fn reads_log(&self) -> bool {
-        self.accesses_to_watch > 0 || self.is_taking_census()
+        self.read_watch.left > 0 || self.is_taking_census()
     }
 
     #[cold]
@@ -55,11 +70,12 @@ impl Running<'_> {
     pub(super) fn note_logged_reads(&mut self, room: u64) {
         const CACHED_PAGES: usize = 64;
         self.count_logged_sites(room);
-        if self.accesses_to_watch == 0 {
+        if self.read_watch.left == 0 {
             return;
         }
         let left = self.arena.processor.room_in_log();
-        self.accesses_to_watch = self.accesses_to_watch.saturating_sub(room - left);
+        self.read_watch.left = self.read_watch.left.saturating_sub(room - left);
+        self.read_watch.spent += room - left;
         let mut data_pages = [0; CACHED_PAGES];
         for access in (left + 1..=room).map(|place| self.arena.processor.logged(place)) {
             let page = access.address / PAGE;

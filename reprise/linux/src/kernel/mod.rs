@@ -84,7 +84,7 @@ pub(crate) struct Kernel {
     first_user: User,
     patches: Patches,
     /// How many more accesses are to be searched for reads of those.
-    accesses_to_watch: u64,
+    read_watch: code_reads::ReadWatch,
     pub node: NodeId,
     pub hostname: String,
     pub cluster: Rc<crate::Cluster>,
@@ -320,7 +320,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
-            accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
+            read_watch: Default::default(),
             node,
             hostname: command.hostname.clone(),
             cluster: command.cluster.clone(),

@@ -30,7 +30,7 @@ const QUICK_START: Span = Span::millis(500);
 /// The other runs have faults from the boot on, since a first start has bugs of its own.
 const WAITING_PERCENT: u32 = 90;
 /// Some things happen only once a minute, such as a checkpoint or the end of a session.
-const LONG_RUNS: &str = "[variants.minutes]\nshare = 6\nduration = '180s'\nguided.shares = { seeds = 100, cycles = 0, thread_races = 0, site_stalls = 0, site_kills = 0, stalled_faults = 0 }";
+const LONG_RUNS: &str = "[variants.minutes]\nshare = 6\nduration = '180s'\nguided.shares = { seeds = 100, random = 40, cycles = 0, thread_races = 0, site_stalls = 0, site_kills = 0 }";
 const ONE_NODE: &str = include_str!("one_node.toml");
 /// The specialists for a promise of service keep a little without one, since heavy load finds other bugs too.
 const NO_SERVICE: &str =

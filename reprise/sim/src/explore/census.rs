@@ -42,6 +42,7 @@ impl Visits {
         if let Some(place) = *place {
             self.sites[place].visit.is_steady |= visit.is_steady;
             self.sites[place].visit.is_shared |= visit.is_shared;
+            self.sites[place].visit.is_mapped |= visit.is_mapped;
         }
     }
 }
@@ -90,7 +91,9 @@ impl Pool {
 pub(super) struct Sites {
     /// Threads that share data under locks can affect each other only at these.
     atomic: Pool,
-    /// Those that share data without locks can at these.
+    /// Memory that is mapped to be shared holds no private object, as the heap mostly does.
+    mapped: Pool,
+    /// Those that share other data without locks can at these.
     shared: Pool,
     calls: Pool,
     /// A stall at one of these stands for one at a lock in a library, say.
@@ -102,6 +105,9 @@ impl Sites {
         let (pool, function) = match StallSite::parse(&name) {
             Some(StallSite::Instruction(function, _)) if visit.is_atomic => {
                 (&mut self.atomic, function)
+            }
+            Some(StallSite::Instruction(function, _)) if visit.is_mapped => {
+                (&mut self.mapped, function)
             }
             Some(StallSite::Instruction(function, _)) if visit.is_shared => {
                 (&mut self.shared, function)
@@ -118,7 +124,13 @@ impl Sites {
 
     pub fn pick(&self, rng: &mut Rng) -> Option<Reached> {
         // A pool with few functions has soon had all that it needs.
-        let pools = [(8, &self.atomic), (4, &self.shared), (2, &self.calls), (1, &self.others)];
+        let pools = [
+            (24, &self.mapped),
+            (8, &self.atomic),
+            (4, &self.shared),
+            (2, &self.calls),
+            (1, &self.others),
+        ];
         let pools = pools.map(|(weight, pool)| (weight * (pool.groups.len() as u64).isqrt(), pool));
         let mut ticket = rng.below(pools.iter().map(|(weight, _)| weight).sum());
         let mut drawn = pools.iter().filter(|(weight, _)| {

@@ -19,7 +19,6 @@ mod sightings;
 mod size;
 mod specialists;
 mod strategy;
-mod stretch;
 
 pub(crate) use specialists::SPECIALISTS;
 

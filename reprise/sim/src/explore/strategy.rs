@@ -10,7 +10,6 @@ use super::shares::{Shares, Spent};
 use super::sightings::Seen;
 use super::size::UsualSize;
 use super::specialists::{Context, SPECIALISTS};
-use super::stretch::Stretch;
 use crate::expand::{Moment, Mutator, reaction_time};
 use crate::profile::{Rules, Signal};
 use crate::run::run_in;
@@ -72,8 +71,6 @@ pub(super) struct Strategy {
     /// The profile's, and then its variants'.
     families: Vec<Family>,
     usual_size: UsualSize,
-    /// For each specialist.
-    stretches: Vec<Stretch>,
     /// A running mean of what a turn costs, in events.
     usual_cost: u64,
     runs: u64,
@@ -93,7 +90,6 @@ impl Strategy {
         Strategy {
             families: families.collect(),
             usual_size: UsualSize::new(&rules, &catalog),
-            stretches: vec![Stretch::NONE; SPECIALISTS.len()],
             usual_cost: OVERHEAD,
             features: FeatureMap::default(),
             leads: Leads::default(),
@@ -132,8 +128,7 @@ impl Strategy {
     fn follow_lead(&mut self) -> Option<Plan> {
         let Strategy { rules, catalog, rng, features, leads, usual_size, .. } = self;
         let lead = Some(leads.next(rng)?);
-        let mut context = Context { rules, catalog, features, rng, lead, stretch: Stretch::NONE };
-        let plan = hidden_damage::propose(&mut context)?;
+        let plan = hidden_damage::propose(&mut Context { rules, catalog, features, rng, lead })?;
         usual_size.admit(&plan, rng).map(|_| plan)
     }
 
@@ -155,8 +150,7 @@ impl Strategy {
             Some(variant) => (&rules.variants[variant], &mut FeatureMap::default()),
             None => (&*rules, features),
         };
-        let stretch = specialist.map_or(Stretch::NONE, |it| self.stretches[it]);
-        let mut context = Context { rules, catalog, features, rng, lead: None, stretch };
+        let mut context = Context { rules, catalog, features, rng, lead: None };
         let plan = specialist.and_then(|it| (SPECIALISTS[it].propose)(&mut context));
         let made_by = specialist.filter(|_| plan.is_some());
         let plan = plan.unwrap_or_else(|| context.new_plan().fresh());
@@ -215,9 +209,6 @@ impl Strategy {
         }
         if let Some(turn) = candidate.turn {
             self.charge(turn, cost / turn.shared_by);
-            if let Some((specialist, start)) = turn.made_by.zip(seen.cost_of_only_start) {
-                self.stretches[specialist].learn(start, cost);
-            }
             let earlier = self.runs.min(31);
             self.usual_cost =
                 (self.usual_cost * earlier + OVERHEAD + cost / turn.shared_by) / (earlier + 1);

@@ -61,8 +61,6 @@ pub(in crate::explore) struct Extractor<'a> {
     steps: u64,
     /// The node whose event this is, if a census is watching it.
     watched: Option<NodeId>,
-    /// What the run had cost when the system was first at work, and whether a node has started since.
-    start: Option<(u64, bool)>,
     /// When each event was, and on which node.
     history: Vec<(Span, NodeId)>,
     /// The first events of the last idle gap and of this one, and when this one ends.
@@ -110,7 +108,6 @@ impl<'a> Extractor<'a> {
             blocking_calls: 0,
             steps: 0,
             watched: None,
-            start: None,
             history: Vec::new(),
             gaps: (0, 0, Span::ZERO),
             nodes: vec![Node::default(); catalog.nodes.into()],
@@ -137,31 +134,20 @@ impl<'a> Extractor<'a> {
     }
 
     pub fn finish(self) -> RunFeatures {
-        let cost_of_only_start = self.start.filter(|start| !start.1).map(|start| start.0);
-        RunFeatures {
-            cost: self.cost(),
-            cost_of_only_start,
-            settled: Some(self.present),
-            ..self.seen
-        }
+        RunFeatures { cost: self.cost(), settled: Some(self.present), ..self.seen }
     }
 
-    /// Finds where the start ends, and whether a census is to watch this event.
-    fn note_costs(&mut self, handler: &Handler) {
-        if self.start.is_none() && self.is_serving && handler.at >= self.idle_gap * 2 {
-            self.start = Some((self.cost(), false));
-        }
+    /// Decides whether a census is to watch this event.
+    fn choose_watched(&mut self, handler: &Handler) {
         self.watched = None;
         let Actor::Node(machine) = handler.actor else { return };
         let count = self.nodes.len() as u64;
         let Some(node) = self.nodes.get_mut(machine.index()) else { return };
         if handler.kind == EventKind::Boot {
             node.watched_steps = 0;
-            self.start.iter_mut().for_each(|start| start.1 = true);
         }
         // The first start runs much code that never runs again, and no fault strikes in the calm.
-        let is_watched = self.seen.visits.is_some()
-            && self.is_serving
+        let is_watched = self.is_serving
             && (self.idle_gap..self.calm_at).contains(&handler.at)
             && node.watched_steps * count < CENSUS_STEPS;
         self.watched = is_watched.then_some(machine);
@@ -312,7 +298,9 @@ impl Watcher for Extractor<'_> {
     fn entering(&mut self, handler: &Handler) {
         self.supervisor.entering(handler);
         (self.events, self.present.at) = (handler.number, handler.at);
-        self.note_costs(handler);
+        if self.seen.visits.is_some() {
+            self.choose_watched(handler);
+        }
         if self.signals == 0 {
             return;
         }

@@ -30,8 +30,6 @@ pub(super) struct RunFeatures {
     pub settled: Option<Moment>,
     /// In events.
     pub cost: u64,
-    /// The part of that which the system's start took, unless a node started again.
-    pub cost_of_only_start: Option<u64>,
 }
 
 /// A feature, and where a run showed it.

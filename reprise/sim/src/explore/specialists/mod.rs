@@ -15,7 +15,6 @@
 
 use super::cues::Cue;
 use super::feature_map::{Entry, FeatureMap};
-use super::stretch::Stretch;
 use crate::Rng;
 use crate::expand::Mutator;
 use crate::profile::{Rules, Signal};
@@ -65,7 +64,6 @@ specialists! {
     broken_promises: [0, 0],
     site_kills: [0, 0],
     slow_threads: [0, 0],
-    stalled_faults: [0, 0],
 }
 
 /// Those whose plans are made for the check of service. They have few faults and much load.
@@ -105,8 +103,6 @@ pub(super) struct Context<'a> {
     pub rng: &'a mut Rng,
     /// A run with hidden damage, which stands in for any rare feature.
     pub lead: Option<Entry>,
-    /// For a plan that kills nothing, and finds more the longer it goes on.
-    pub stretch: Stretch,
 }
 
 /// The signals whose rare features are worth going back to.

@@ -14,7 +14,7 @@ const KILLS_MAX: u64 = 10;
 const STALLS_PER_KILL_MAX: u64 = 3;
 const DRAWS_FOR_STORAGE: u32 = 8;
 const LULL_PERCENT: u32 = 80;
-pub(super) const OUTLASTS_KILL_BY: Span = Span::millis(1);
+const OUTLASTS_KILL_BY: Span = Span::millis(1);
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
@@ -51,7 +51,7 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
 }
 
 /// A kill does harm only through what is on the disk, so most are spent on the code that leads there.
-pub(super) fn site_near_storage(context: &mut Context<'_>) -> Option<String> {
+fn site_near_storage(context: &mut Context<'_>) -> Option<String> {
     let census = &context.features.census;
     for _ in 1..DRAWS_FOR_STORAGE {
         let site = census.steady.pick(context.rng)?.0;

@@ -10,6 +10,8 @@ use reprise_plan::FaultKind::{Crash, PowerLoss, SiteStall};
 use reprise_plan::{Action, Plan, Target};
 
 const OCCASIONAL_PERCENT: u32 = 15;
+/// The share of plans whose stalls come on top of random faults.
+const AMID_FAULTS_PERCENT: u32 = 15;
 /// The share of plans whose stalls are all long, and at I/O calls. Those hold a request or a transaction
 /// open while others come and go.
 const SLOW_CALLS_PERCENT: u32 = 25;
@@ -18,8 +20,6 @@ const OVERLAP_MAX: u64 = 4;
 /// How much likelier the operations that every run has become. Those are the writes.
 const ESSENTIAL_FACTOR: u32 = 4;
 const OCCASIONAL_STALLS_MAX: u64 = 32;
-/// Each is a fault of the plan, which must be stored and shrunk.
-const STALLS_MAX: usize = 1_500;
 
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
@@ -29,21 +29,24 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     } else if context.rng.percent(OCCASIONAL_PERCENT) {
         return at_occasional_sites(context);
     }
-    let mut mutator = well(mutator);
-    let (mut at, end) = (mutator.warm_up() / 2, context.stretch.of(mutator.reaction_time() * 4));
+    let mut mutator = match context.rng.percent(AMID_FAULTS_PERCENT) {
+        true => context.mutate_plan(&mutator.fresh()),
+        false => well(mutator),
+    };
+    let (mut at, end) = (mutator.warm_up() / 2, mutator.reaction_time() * 4);
     let has_slow_calls = mutator.rng.percent(SLOW_CALLS_PERCENT);
     // Many races need a stall of just some length, and a few long ones would take all the time.
     let (low, high) = if has_slow_calls { (50, 250) } else { (3, 100) };
     let scale = mutator.reaction_times(low, high) / 10;
     let (steady, overlap) = (&context.features.census.steady, mutator.rng.between(1, OVERLAP_MAX));
-    while at < end && mutator.plan.faults.len() < STALLS_MAX {
+    while at < end {
         let (lasts, target) = (mutator.share_of(scale, 40, 160), some_nodes(&mut mutator));
         let call = steady.pick_call(context.rng).filter(|_| has_slow_calls);
         let (site, _) = call.or_else(|| steady.pick(context.rng))?;
         mutator.add(at, lasts, target, Action::SiteStall(site));
         at += (lasts / overlap).max(mutator.reaction_time() / 200);
     }
-    Some(mutator.close(at.min(end)))
+    Some(mutator.close(end))
 }
 
 /// A plan whose run is to list its sites, if one is due.

@@ -7,7 +7,7 @@ use reprise_plan::{FaultKind, Plan};
 pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
     let mut mutator = context.new_plan();
     mutator.one_of(&[FaultKind::ThreadStall])?;
-    let until = context.stretch.of(mutator.reaction_times(100, 250));
+    let until = mutator.reaction_times(100, 250);
     mutator.add_slow_threads(until);
     let earliest = until.saturating_sub(mutator.reaction_time());
     Some(mutator.close(earliest))

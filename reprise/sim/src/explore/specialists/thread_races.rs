@@ -31,8 +31,8 @@ pub(super) fn propose(context: &mut Context<'_>) -> Option<Plan> {
         let (count, contested) = (rng.log_uniform(2, NAMED_SITES_MAX), rng.percent(CONTESTED_PERCENT));
         *sites = context.features.sites.pick(count, contested, rng);
     }
-    let lasts = context.stretch.of(mutator.reaction_times(100, 600));
-    mutator.add_throughout((Span::ZERO, lasts), Target::All, action);
+    let lasts = mutator.reaction_times(100, 600);
+    mutator.add(Span::ZERO, lasts, Target::All, action);
 
     if mutator.rng.percent(KILLS_PERCENT) {
         for _ in 0..mutator.rng.log_uniform(1, KILLS_MAX) {
