@@ -83,7 +83,7 @@ pub(crate) struct Kernel {
     pub root: EntryId,
     first_user: User,
     patches: Patches,
-    /// How many more accesses are to be searched for reads of those.
+    /// The search for reads of those.
     read_watch: code_reads::ReadWatch,
     pub node: NodeId,
     pub hostname: String,
