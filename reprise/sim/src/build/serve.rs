@@ -44,6 +44,9 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     under_watchdog(socket, move || {
         sys::vary_heap(variant);
         sys::find_generators();
+        if S::guests().is_some() {
+            sys::draw_hash_keys();
+        }
         let mut server = Server::new(recorder);
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
         sys::trap_cycle_counter();

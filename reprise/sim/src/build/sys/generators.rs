@@ -45,12 +45,18 @@ thread_local! {
 pub fn find_generators() {
     let Some(generators) = locate(&TABLE) else { return };
     OTHERS.set(locate(&OTHERS_TABLE).unwrap_or_default());
-    #[expect(clippy::disallowed_types, reason = "only to see which variable this changes")]
-    std::hint::black_box(std::hash::RandomState::new());
+    draw_hash_keys();
     generators.iter_mut().for_each(|it| it.is_hash_keys = it.read() != it.initial);
     GENERATORS.set(Some(generators));
     renew_generators(Scope::Handler);
     super::diverted::link();
+}
+
+/// Gives this thread's hash maps their keys, so that making one is not trapped. Among executables every
+/// such map is the simulator's, as in a library that puts their messages in words.
+pub fn draw_hash_keys() {
+    #[expect(clippy::disallowed_types, reason = "it is made only for its effect on the keys")]
+    std::hint::black_box(std::hash::RandomState::new());
 }
 
 /// The variables in a table, or `None` if the driver has not filled it in.

@@ -33,7 +33,7 @@ pub use allocator::{
 pub use counter::{begin_counting, count_from_zero, is_short_of_work};
 pub use escape::{escape, with_escape};
 pub use generators::{
-    Scope, find_generators, keeping_hash_keys, knows_generators, renew_generators,
+    Scope, draw_hash_keys, find_generators, keeping_hash_keys, knows_generators, renew_generators,
 };
 pub use image::{FRAMES_MAX, Statics, reprise_stop, walk_stack};
 pub use loop_search::{
