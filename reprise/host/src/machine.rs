@@ -39,6 +39,8 @@ pub enum Patches {
     All,
     /// All of them, and each is noted when it runs. The process can then make only the next kind of run.
     Noting,
+    /// The same, but reads of them are watched for only just after code is loaded.
+    NotingBriefly,
     /// Those that were noted.
     Noted,
     /// Only those of them that reach the world. This stands for `Noted` if the others, which only

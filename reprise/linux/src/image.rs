@@ -29,6 +29,7 @@ impl Image {
     /// A program that checks its own code sees every patch, so a run that confirms has as few as it can.
     pub(crate) fn fewest(&self, patches: Patches) -> Patches {
         match patches {
+            Patches::NotingBriefly => Patches::Noting,
             Patches::Noted if !self.counts_matter.load(Relaxed) => Patches::Needed,
             other => other,
         }

@@ -196,6 +196,9 @@ pub struct Limits {
     /// Which patches executables have.
     #[serde(default)]
     pub patches: Patches,
+    /// Turns [`Patches::Noting`] into [`Patches::NotingBriefly`], which an older build does not know.
+    #[serde(default)]
+    pub notes_briefly: bool,
 }
 
 impl Limits {
@@ -252,6 +255,7 @@ impl Default for Limits {
             precedent: Precedent::None,
             counting: Counting::Never,
             patches: Patches::All,
+            notes_briefly: false,
         }
     }
 }

@@ -117,6 +117,22 @@ fn nor_is_one_whose_self_test_is_long_enough_to_be_descheduled() {
 }
 
 #[test]
+fn nor_is_one_that_checks_its_code_after_much_other_work() {
+    let source = r#"
+        extern const volatile unsigned char checked[];
+        __asm__(".pushsection .text; checked: .cfi_startproc; mov $39, %eax; syscall; ret; .cfi_endproc; .popsection");
+        volatile int turns;
+        int main(void) {
+            ((void (*)(void))checked)();
+            while (turns < 10000000) turns++;
+            if (checked[0] != 0xb8 || checked[5] != 0x0f) abort();
+            pause();
+        }"#;
+    let replay = run(&system(source, ""), 2, "replay 1");
+    assert_eq!(replay["violation"]["symptom"], "data among a program's instructions");
+}
+
+#[test]
 fn a_failure_is_doubted_only_after_a_child_of_vfork_has_held_other_threads_up() {
     let source = r#"
         volatile int ticks;

@@ -4,32 +4,38 @@
 //! [watched copies](crate::memory), which change nothing that they can see. The run after it has as
 //! few patches as it can, and is a departure if one that was read is still among them.
 
-use super::{Kernel, Running};
+use super::Running;
 use crate::Report;
 use crate::sys::PAGE;
 use crate::sys::switch::{Exit, LOG_ENTRIES};
 use reprise_host::Patches;
 
-/// So many accesses are watched after a program or a library is loaded. A self-test comes at its start,
-/// and this is enough for one of many megabytes.
-const ACCESSES_PER_LOAD: u64 = 1 << 24;
-/// The most in one life of a node.
+/// So many accesses are watched in each life of a node. A self-test comes at the start, and this is
+/// enough for one of many megabytes.
 const ACCESSES_MAX: u64 = 1 << 26;
+/// With [`Patches::NotingBriefly`], only so many of them follow each load of a program or a library.
+const ACCESSES_PER_LOAD: u64 = 1 << 23;
 
-/// How many more accesses are to be watched.
-#[derive(Default)]
+/// How many accesses are watched.
 pub(super) struct ReadWatch {
+    per_load: u64,
     left: u64,
     spent: u64,
 }
 
-impl Kernel {
+impl ReadWatch {
+    pub fn new(patches: Patches) -> ReadWatch {
+        let per_load = match patches {
+            Patches::Noting => ACCESSES_MAX,
+            Patches::NotingBriefly => ACCESSES_PER_LOAD,
+            _ => 0,
+        };
+        ReadWatch { per_load, left: 0, spent: 0 }
+    }
+
     /// Called when a program or a library is loaded.
-    pub(super) fn watch_new_code(&mut self) {
-        if self.patches == Patches::Noting {
-            let watch = &mut self.read_watch;
-            watch.left = ACCESSES_PER_LOAD.min(ACCESSES_MAX.saturating_sub(watch.spent));
-        }
+    pub fn renew(&mut self) {
+        self.left = self.per_load.min(ACCESSES_MAX.saturating_sub(self.spent));
     }
 }
 

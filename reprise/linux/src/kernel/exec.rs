@@ -101,7 +101,7 @@ impl Running<'_> {
     ) -> Result<(AddressSpace, Registers)> {
         let (interpreter, user) = (linker.as_ref(), self.user());
         let mut memory = AddressSpace::new(self.node.index())?;
-        self.watch_new_code();
+        self.read_watch.renew();
         let base = memory.load(program, self.patches)?;
         let interpreter_base = interpreter.map(|it| memory.load(it, self.patches)).transpose()?;
 

@@ -47,7 +47,7 @@ impl Running<'_> {
             && let Some(library) = self.library_to_load(descriptor)?
         {
             let patches = self.patches;
-            self.watch_new_code();
+            self.read_watch.renew();
             return Ok(self.process_mut().memory.load(&library, patches)? + library.span.start);
         }
 

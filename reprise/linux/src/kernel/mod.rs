@@ -324,7 +324,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
-            read_watch: Default::default(),
+            read_watch: code_reads::ReadWatch::new(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             cluster: command.cluster.clone(),

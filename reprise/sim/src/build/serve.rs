@@ -272,7 +272,8 @@ fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
     crate::afterlife::begin_run();
     output::allow(limits.output_bytes);
     watchdog::allow(limits);
-    PATCHES.set(limits.patches);
+    let is_brief = limits.patches == Patches::Noting && limits.notes_briefly;
+    PATCHES.set(if is_brief { Patches::NotingBriefly } else { limits.patches });
     sys::allow_memory(Some(limits.memory_bytes));
     crash_report::set_armed(true);
     let result = work();

@@ -14,6 +14,11 @@ use reprise_plan::{Departure, TraceHash, Violation};
 /// How often that is tried while its processes keep vanishing.
 const ATTEMPTS_MAX: usize = 8;
 
+/// A program whose self-test fails stops or refuses to serve, and does not give answers that break one of
+/// these. So their failures do without most of the watch for reads of code, which is the dearest run of all.
+const OF_HISTORIES: [&str; 6] =
+    ["linearizability", "transactions", "ledger", "sets", "queues", "logs"];
+
 /// By build, property and symptom.
 static CONFIRMATIONS: Learnt<(BuildId, String, String), Confirmation> = Learnt::new();
 
@@ -76,11 +81,13 @@ impl Runner {
         let is_same = |it: Violation| {
             (&it.property, &it.symptom) == (&violation.property, &violation.symptom)
         };
+        let limits =
+            Limits { notes_briefly: OF_HISTORIES.contains(&&*violation.property), ..self.limits };
         'attempts: for _ in 0..ATTEMPTS_MAX {
             let mut process = self.start(FRESH)?;
             for patches in [Patches::Noting, Patches::Noted] {
                 let request =
-                    Request::Run(input.subject(), Tracing::Off, Limits { patches, ..self.limits });
+                    Request::Run(input.subject(), Tracing::Off, Limits { patches, ..limits });
                 let (fails_alike, cpu_micros) = match process.ask(&request, &mut |_| Ok(()))? {
                     Some(Reply::Finished { outcome, cpu_micros, .. }) => {
                         (outcome.violation.is_some_and(is_same), cpu_micros)
