@@ -6,6 +6,7 @@ mod workdir;
 
 mod assertions;
 mod compose;
+mod conversations;
 mod dependencies;
 mod diagnosis;
 mod exits;

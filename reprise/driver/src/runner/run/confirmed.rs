@@ -16,8 +16,8 @@ const ATTEMPTS_MAX: usize = 8;
 
 /// A program whose self-test fails stops or refuses to serve, and does not give answers that break one of
 /// these. So their failures do without most of the watch for reads of code, which is the dearest run of all.
-const OF_HISTORIES: [&str; 6] =
-    ["linearizability", "transactions", "ledger", "sets", "queues", "logs"];
+const OF_HISTORIES: [&str; 7] =
+    ["linearizability", "registers", "transactions", "ledger", "sets", "queues", "logs"];
 
 /// By build, property and symptom.
 static CONFIRMATIONS: Learnt<(BuildId, String, String), Confirmation> = Learnt::new();
