@@ -35,6 +35,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [The first core-seconds of a hunt of executables](the-first-core-seconds.md)
+- [Aiming a short hunt of executables](aiming-a-short-hunt.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
