@@ -444,14 +444,10 @@ impl Protocol {
                     file => self.catch_up.snapshot.written(io, file?),
                 }
             }
-            JobOutput::WritesSaved { saved: Ok(suffix), is_unexpected } => {
-                store.writes_saved(suffix, is_unexpected);
+            // The next process tries again. To set all the data aside instead would give up an intact replica.
+            JobOutput::WritesSaved { saved, is_unexpected } => {
+                store.writes_saved(saved?, is_unexpected);
                 self.catch_up.wake();
-            }
-            // Renaming the files needs no room.
-            JobOutput::WritesSaved { saved: Err(error), .. } => {
-                warning!(io.host, "the writes could not be saved: {error}");
-                return Err(self.set_data_aside(io));
             }
             JobOutput::LossSeen(is_seen) => store.unseen_loss.looked(is_seen),
             JobOutput::SnapshotAdopted(engine) => {
