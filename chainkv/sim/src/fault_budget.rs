@@ -39,7 +39,7 @@ pub fn survives_now(
     let is_emptied = |&node: &NodeId| {
         node == last.node
             || match recover(world.durable_copy(node), &Config { node, ..config.clone() }) {
-                Ok(disk) => disk.last_position.index == 0,
+                Ok(disk) => disk.last_position.index == 0 && !chains.is_refilling(node),
                 Err(error) => matches!(error, StorageError::Superseded(_) | StorageError::Outdated),
             }
     };

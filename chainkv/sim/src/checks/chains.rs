@@ -82,6 +82,8 @@ struct Machine {
     may_be_blank: bool,
     /// Whether it has been given an old disk since then.
     may_be_old: bool,
+    /// The last process that deleted outdated data for lack of room.
+    emptied_by: Option<BootId>,
     /// Whether it has entered a lineage since the latest was begun.
     has_followed: bool,
     /// Whether the process has found damage, and none was injected since. If it goes on to boot,
@@ -168,6 +170,13 @@ impl Chains {
 
     pub fn may_be_blank(&self, node: NodeId) -> bool {
         self.machines[node.index()].may_be_blank
+    }
+
+    /// Whether the running process emptied the disk to make room for a copy. Once it has that, the disk is
+    /// an ordinary old one, just as if both had fitted.
+    pub fn is_refilling(&self, node: NodeId) -> bool {
+        let machine = &self.machines[node.index()];
+        machine.running.is_some() && machine.emptied_by == machine.running
     }
 
     pub fn is_any_stopping(&self) -> bool {
@@ -358,7 +367,10 @@ impl Chains {
             }
             CheckEvent::SnapshotInstalled => machine.mending = None,
             CheckEvent::DamageFound => machine.found_damage = true,
-            CheckEvent::Outdated => (machine.ever_harmed, machine.may_be_blank) = (true, true),
+            CheckEvent::Outdated => {
+                (machine.ever_harmed, machine.may_be_blank) = (true, true);
+                machine.emptied_by = machine.running;
+            }
             CheckEvent::Superseded => self.superseded(node),
             CheckEvent::Booted(boot) => {
                 self.boot_or_exit_at = self.boot_or_exit_at.max(world.now());
