@@ -60,7 +60,8 @@ fn the_drivers_modules_depend_one_way() {
             ("coverage", &["runner"]),
             ("triage", &["runner"]),
             ("explain", &["runner", "triage"]),
-            ("test", &["file", "runner", "triage", "explain"]),
+            ("untested", &[]),
+            ("test", &["file", "runner", "triage", "explain", "untested"]),
         ],
     );
 }
