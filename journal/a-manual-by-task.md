@@ -31,3 +31,24 @@ The outputs were made on a busy machine, on up to eight cores, once each.
 The first server called its file `items.log`. reprise then took the data for a log, and printed it among the log lines, so the file became `items.db`.
 
 The old pages' examples of a gate had invented IDs and counts. None of these costs was visible from them.
+
+## A first reader
+
+A reader who had only the manual, and ran nothing, answered ten practical questions. The reader is a model, so the grades are model-labelled. It answered all ten, but only three easily, and later answers profited from earlier reading.
+
+| Question | Grade | Where it stumbled | What changed |
+|---|---|---|---|
+| A first hunt of three replicas in Go | With difficulty | No page had a whole description, or said what to promise if followers lag. | A page on replicas. |
+| Exit status 2 | With difficulty | The causes were spread over eleven pages. | One page has them all, in the order of the code's verdicts. |
+| Logs with debugging on | Easily | What to do if the run changes. | A section of its own. |
+| `inconclusive` | Easily | Two causes were missing, and three remedies could not be acted on. | The table is complete. |
+| A known bug on main | With difficulty | What slips through was on four pages, and the advice for `inherited` was "Nothing". The advice on probes contradicted itself. | Both task pages list their blind spots, and the probe has an example. |
+| `undecided` | With difficulty | "Ignore it" cannot be done in CI, where an ID means nothing. | The page says how to accept a finding, and what the workflow cannot do. |
+| Regression tests | With difficulty | There was no line for `Cargo.toml`. | It is there, for both crates. |
+| A farm of six machines | With difficulty | There was a recipe for one machine, and one for a dozen. | A page for one coordinator on SQLite, with a night's hunt. |
+| Dead chainkv machines | With difficulty | With three dead, the page gave two irreversible steps in the wrong order. | A section for that case, from a real run. |
+| `TRANSFER` and an upgrade | Easily | `ERR` inside `EXEC` seemed to mean "no effect". | The table of errors says that the transaction took effect. |
+
+The pages with a command and its output were easy. Nearly every passage that failed was a rule with no example, or one sentence that held three cases. The writer had found none of these by reading the pages again.
+
+**Running the new advice showed that some of it was wrong.** For replicas that lag, the obvious answer was `registers = ["convergence"]` with the workload from `init`. A server that never synced passed 445 runs under that, since the workload overwrites its four keys before the calm is over. With a new key for each write, four of the first six runs failed. The page now says so.
