@@ -45,3 +45,23 @@ A worker's thread ends after a job of 2 ms, to release the allocator's pages. Si
 |---|--:|--:|
 | µs of CPU for an operation | 348, 338, 344, 381 | 239, 249, 254, 263 |
 | Median, ms | 11.1, 11.8, 13.1, 15.5 | 9.4, 9.8, 10.6, 10.2 |
+
+## Under a real limit
+
+    chainkv-at-size DIRECTORY --cgroup GROUP --transfers timed --memory-mib 160 --earlier-ids 3000000 --seconds 7 --phases steady,steady,kill
+
+The store before these changes and after them ran in turn, three times each, on the same data and a quiet machine of 32 cores. All five nodes shared one disk. Every balance was right.
+
+| 60,000 a second | Before | After |
+|---|--:|--:|
+| Nodes killed for memory | 3, 7, 1 | 0, 0, 0 |
+| Anonymous memory of the largest, MiB | 165, 161, 158 | 138, 128, 138 |
+| µs of CPU for an operation, once warm | 145, 154, 147 | 129, 130, 131 |
+| p99 from cold caches, ms | 894, 907, 642 | 438, 377, 643 |
+| p99 in the next seven seconds | 537, 214, 228 | 227, 112, failed |
+| Median through the kill and the return | 3,310; 4,895; 3,486 | 2,085; 1,300; 3,037 |
+| Operations that failed then | 4.7, 15, 2.5% | 0.15, 0.13, 0.16% |
+| The disk's own p99 for a sync | 17 to 35 | 17 to 29 |
+
+"Failed" means that over 1% did: those that were due just before the kill count in that phase. **The goals of 50 and 300 ms are missed.** A commit waits for the slowest of five syncs on one disk, which is also reading 700 MB/s, and four nodes fall behind for as long as the fifth is away or copying.
+Whether the disk or the gateways' four lanes set that limit was not found, and five disks have not been tried.

@@ -27,9 +27,28 @@ The new one tries every phase for three seconds, on a quick network, and failed 
 | The shorter of the last two heartbeats | Not built. Both meet the pause. |
 | **A heartbeat counts only up to the quicker of the last two pings that were answered** | Built. A link that is always slow reads as before, and the mean still judges the others. |
 
-## What the hunts found
+## Forty-five core-hours
 
-None broke a safety property. Each of these is slow service, just beyond its limit.
+A farm made three million short runs of the store as it was before this work. No history was wrong, but three findings broke `durability`.
+
+**A failed sync gave up an intact replica** (two findings, 69 runs). A node saves writes that another history may lack to a small file, before it overwrites them. If that failed, it renamed its whole directory to `superseded.*`, on the theory that renaming needs no room.
+The data was kept and other nodes had it, but the node had become blank, so the cluster had one copy fewer than the faults explain. Renaming gained nothing either, since a second copy needs more room than the file did. The node now exits, as for any disk error, and its next process tries again.
+
+**The fault budget allowed a loss that no store can notice** (2 runs, [plan](bugs/refilled-disks-pass-for-emptied.plan.json)). Two members of a chain of three went back by half a second, and the third was wiped, which destroyed every copy of a write. The budget allows that only if three disks are then empty, so that the store must stay silent.
+It counted two nodes that had deleted outdated data to make room. But those stop being blank once they have their copy, and must: the same disks, with no rollback, are one wipe that the store has to survive alone. The budget now counts such a disk as old, for as long as the process that emptied it runs.
+
+| The others | Runs | Cause |
+|---|--:|---|
+| The chain changes with no fault | 23 | In the one that was read, the network has a tail of 210 ms, and a sound head missed four heats of pings. That is the price of a failover in 0.2 s. |
+| No whole chain forms ([plan](bugs/three-rotten-nodes.plan.json)) | 16 | Three nodes have rot in blocks that the next entries need. Every chain has one of them, and none gives up its data unless a chain serves without it. |
+| Writes fail through a whole chain | 2 | Reads take 89 ms, and values are too long to be carried. The log's backlog is still being applied 40 s after the overload. |
+| A node never rejoins | 1 | The known case of a damaged node that has promised a chain which never started |
+| No node gives a status ([plan](bugs/undiagnosed/no-status-after-a-recovery-gives-up.json)) | 1 | Not traced. Every copy was lost, and the operator's `recover` had given up. |
+| 23 findings of slow service or a needless chain | 60 | Not read |
+
+## What shorter hunts found
+
+Each of these is slow service, just beyond its limit.
 
 | Plan | Cause | Done |
 |---|---|---|

@@ -3,6 +3,7 @@
 use crate::lab::{ALL, Lab};
 use crate::waits::{assert_waits, read_superseded, unite};
 use chainkv_fuzz::Memory;
+use reprise::test::{Action, Story, Target};
 use reprise::{Disk, Span};
 use std::sync::Arc;
 
@@ -126,6 +127,20 @@ fn an_original_keeps_its_write_whatever_else_fails_as_it_returns() {
         assert_eq!(read_superseded(&lab, ORIGINAL), "first");
         assert_eq!(ALL.map(|it| lab.field(it, "unseen_loss")), ["0", "0", "0", "0", "1"]);
     }
+}
+
+#[test]
+fn a_node_that_fails_to_save_its_write_keeps_its_data_and_tries_again() {
+    let (mut lab, originals) = with_two_histories(0, 0);
+    lab.put_disk(ORIGINAL, &originals[ORIGINAL]);
+    let failure =
+        Story::new().when("copy.saves_writes").inject(Target::Prober, Action::SyncFailure);
+    lab.story().tell(&failure);
+    lab.start(&[ORIGINAL]);
+    lab.await_chain(&ALL);
+    assert_eq!(lab.exits(), [ORIGINAL]);
+    assert!(!lab.disk(ORIGINAL).files().contains_key("superseded.0.state"));
+    assert_eq!(read_superseded(&lab, ORIGINAL), "first");
 }
 
 #[test]
