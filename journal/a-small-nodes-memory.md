@@ -63,5 +63,5 @@ The store before these changes and after them ran in turn, three times each, on 
 | Operations that failed then | 4.7, 15, 2.5% | 0.15, 0.13, 0.16% |
 | The disk's own p99 for a sync | 17 to 35 | 17 to 29 |
 
-"Failed" means that over 1% did: those that were due just before the kill count in that phase. **The goals of 50 and 300 ms are missed.** A commit waits for the slowest of five syncs on one disk, which is also reading 700 MB/s, and four nodes fall behind for as long as the fifth is away or copying.
+"Failed" means that over 1% did: those that were due just before the kill count in that phase. **The goals of 50 and 300 ms are missed.** A commit waits for the slowest of five syncs on one disk, which is also reading 700 MB/s, and the cluster falls seconds behind while a node is away or copying.
 Whether the disk or the gateways' four lanes set that limit was not found, and five disks have not been tried.
