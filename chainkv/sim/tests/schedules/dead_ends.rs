@@ -248,7 +248,7 @@ fn a_power_loss_at_any_step_of_that_leaves_one_whole_file() {
 }
 
 #[test]
-fn with_no_room_for_that_file_it_renames_its_files() {
+fn with_no_room_for_that_file_it_exits_and_keeps_its_data() {
     let (mut lab, named @ [second, proposer, _]) = before_a_recovery();
     lab.lose(move |_, to, kind| to == second && kind == "fetched");
     lab.send(proposer, &lab.order(&named));
@@ -258,7 +258,7 @@ fn with_no_room_for_that_file_it_renames_its_files() {
     lab.until(|lab| lab.exits() == [second]);
     lab.lift_room_limit(second);
     lab.recover(&named);
-    assert!(lab.disk(second).files().contains_key("superseded.0.state"));
+    assert!(!lab.disk(second).files().contains_key("superseded.0.state"));
     assert_eq!(read_superseded(&lab, second), "committed");
 }
 
