@@ -37,6 +37,8 @@ The data was kept and other nodes had it, but the node had become blank, so the 
 **The fault budget allowed a loss that no store can notice** (2 runs, [plan](bugs/refilled-disks-pass-for-emptied.plan.json)). Two members of a chain of three went back by half a second, and the third was wiped, which destroyed every copy of a write. The budget allows that only if three disks are then empty, so that the store must stay silent.
 It counted two nodes that had deleted outdated data to make room. But those stop being blank once they have their copy, and must: the same disks, with no rollback, are one wipe that the store has to survive alone. The budget now counts such a disk as old, for as long as the process that emptied it runs.
 
+Hunts that varied those three plans for about 200 core-seconds broke `durability` in 39 runs of 5,041 before the two changes, and in none of 5,611 after.
+
 | The others | Runs | Cause |
 |---|--:|---|
 | The chain changes with no fault | 23 | In the one that was read, the network has a tail of 210 ms, and a sound head missed four heats of pings. That is the price of a failover in 0.2 s. |
