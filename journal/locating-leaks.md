@@ -81,6 +81,15 @@ Trace files and hashes of seeds 1 to 3 are the same before and after. Under Cach
 a new process went from 1,210.4 to 1,213.5 million instructions. Two million of that is a copy of the
 statics, once for each process. The rest, 0.09%, is mostly the allocator asking whether it is in a trial.
 
+## A leak that an abandoned attempt hides
+
+After an edit of the store had redrawn all luck, `a_leak_that_soon_settles_is_found_and_named` listed its one leak twice: once by name, and once as "an unidentified source".
+Seed 5 starts again for a kill inside a wait. Its first attempt raises the leaked high-water mark to its limit, so the last attempt is the same in every process, and the outcomes agree.
+Only the text of a trace, which keeps the first attempt's settled events, differed. That path made no experiments. Nor could they have worked, since a suspect's digests came from its last attempt.
+
+Now a suspect notes each event when it first gets there, which is where a trial stops, and a difference of hashes in the text is diagnosed like any other.
+That also removed the two whole runs in fresh processes with which suspects were compared. The same eight seeds now give one finding, with seven seeds.
+
 ## Traps
 
 Overriding a C function by defining it leaves no way to reach the real one in a static program, so

@@ -93,7 +93,8 @@ pub enum Request<'a> {
     #[serde(rename = "residue")]
     LeakedStatics(Vec<Variable>),
     /// Run the plan with these variables reset to their initial values, and then restore them. That
-    /// may break what they point to, so the process must not be used afterwards.
+    /// may break what they point to, so the process must not be used afterwards. As in a trial, the
+    /// flight recorder has each event from the first attempt that got so far.
     RunWithout(Subject<'a>, Limits, Vec<Variable>),
     /// Say where the build holds executables and libraries.
     GuestFiles,

@@ -38,6 +38,8 @@ pub struct Observer<'a> {
     events_per_extra_second: u64,
     /// The event before which a trial stops.
     stop_at: u64,
+    /// How many events have a note that a later attempt must not replace, if notes are kept at all.
+    kept_notes: Option<u64>,
     instant: Instant,
     text: FxHasher,
     /// Where cues come from, while a story is being told.
@@ -84,6 +86,7 @@ impl<'a> Observer<'a> {
             events_max,
             events_per_extra_second,
             stop_at,
+            kept_notes: None,
             instant,
             text,
             teller: None,
@@ -97,6 +100,12 @@ impl<'a> Observer<'a> {
     /// Makes the run a trial that ends after this event.
     pub fn stop_after(&mut self, event: u64) {
         self.stop_at = self.stop_at.min(event.saturating_add(1));
+    }
+
+    /// Notes each event only when the run first gets to it, which is also where a trial would stop.
+    /// An abandoned attempt can change static variables, so a later one may hide a leak.
+    pub fn keep_first_notes(&mut self) {
+        self.kept_notes = Some(0);
     }
 
     fn send(&self, send: impl FnOnce()) {
@@ -142,7 +151,10 @@ impl Watcher for Observer<'_> {
 
     fn entering(&mut self, handler: &Handler) {
         watchdog::note_event(handler.number);
-        self.recorder.note(handler);
+        if self.kept_notes.is_none_or(|kept| handler.number >= kept) {
+            self.recorder.note(handler);
+            self.kept_notes = self.kept_notes.map(|_| handler.number + 1);
+        }
         if self.instant.stands_still(handler.at + handler.overtime, handler.number, handler.cause) {
             let detail = format_args!("time stood still for {EVENTS_AT_ONCE_MAX} events");
             die(Cause::Standstill, detail);
@@ -199,7 +211,9 @@ impl Watcher for Observer<'_> {
 
     fn restarting(&mut self) {
         self.send(|| channel::send_line(DISCARD_LINE));
-        self.recorder.begin_run();
+        if self.kept_notes.is_none() {
+            self.recorder.begin_run();
+        }
         self.instant = Instant::default();
         output::count_afresh();
     }

@@ -146,7 +146,7 @@ impl Server {
             }),
             Request::Run(subject, tracing, limits) => {
                 let plan = self.plan::<S>(subject)?;
-                self.run::<S>(&plan, tracing, limits, None, &[])
+                self.run::<S>(&plan, tracing, limits, None, None)
             }
             Request::Search { seed, profile, shares, news, step, limits } => {
                 if self.search.is_none() {
@@ -175,14 +175,14 @@ impl Server {
             Request::Cue(_) => Err(PlanError::new(".", "no story is being told")),
             Request::Try(subject, tracing, limits, trial) => {
                 let plan = self.plan::<S>(subject)?;
-                self.run::<S>(&plan, tracing, limits, Some(trial), &[])
+                self.run::<S>(&plan, tracing, limits, Some(trial), None)
             }
             Request::LeakedStatics(variables) => Ok(Reply::LeakedStatics(
                 variables.iter().map(|variable| self.statics.has_changed(variable)).collect(),
             )),
             Request::RunWithout(subject, limits, variables) => {
                 let plan = self.plan::<S>(subject)?;
-                self.run::<S>(&plan, Tracing::Off, limits, None, &variables)
+                self.run::<S>(&plan, Tracing::Off, limits, None, Some(&variables))
             }
         }
     }
@@ -239,7 +239,7 @@ impl Server {
         tracing: Tracing,
         limits: Limits,
         trial: Option<Trial>,
-        set_back: &[Variable],
+        set_back: Option<&[Variable]>,
     ) -> Result<Reply<'static>, PlanError> {
         let mut observer = Observer::new(plan, tracing, limits, &mut self.recorder);
         sys::begin_heap_run();
@@ -247,8 +247,11 @@ impl Server {
             observer.stop_after(trial.last_event);
             sys::begin_trial(trial);
         }
+        if set_back.is_some() {
+            observer.keep_first_notes();
+        }
         let run = || supervised(limits, || crate::run::<S>(plan, &mut observer));
-        let outcome = self.statics.with_initial_values(set_back, run);
+        let outcome = self.statics.with_initial_values(set_back.unwrap_or_default(), run);
         self.finished(outcome)
     }
 

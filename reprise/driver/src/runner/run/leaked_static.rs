@@ -9,7 +9,7 @@ use super::experiments::Verdict;
 use super::process::Process;
 use super::runner::FRESH;
 use crate::runner::build::Static;
-use reprise_plan::protocol::{Reply, Request, Tracing};
+use reprise_plan::protocol::{Reply, Request};
 
 /// How many pairs of a suspect's runs must each have one that differs.
 const DIFFERENCES: usize = 4;
@@ -29,21 +29,10 @@ impl Check<'_> {
         fresh: Option<u32>,
         slots: [usize; 2],
     ) -> Option<Diagnosis> {
-        // A run may abandon an attempt and begin again. `fresh` comes from trials, which stop in the
-        // first attempt, but a suspect makes whole runs, which leave the digests of the last.
-        let mut run_afresh = || {
-            self.attempt(FRESH, Tracing::Off, &mut |_| Ok(())).ok()?;
-            Some(self.runner.recording(FRESH).digest_after(event))
-        };
-        // If this run went astray by chance, every suspect would differ from it.
-        let of_whole_run = run_afresh()?;
-        if run_afresh()? != of_whole_run {
-            return Some(Diagnosis::Chance);
-        }
         slots.into_iter().filter(|&slot| slot != FRESH).find_map(|slot| {
             // It is not put back, since its variables are about to be tampered with.
             let process = self.runner.processes[slot].take()?;
-            let mut suspect = Suspect { process, event, fresh: of_whole_run };
+            let mut suspect = Suspect { process, event, fresh };
             // A rare nondeterminism of another kind can make one run differ, so it must differ
             // again and again.
             let mut differs = || self.acts_fresh(&mut suspect, &[]).map(|fresh| !fresh);

@@ -59,13 +59,8 @@ impl Check<'_> {
                     [one, other] => show_both(one, other),
                     _ => show_unrepeated(versions.first(), &next, RERUNS_MAX),
                 });
-                let diagnosis = match verdict {
-                    Some(Verdict::Flaky) => Some(Diagnosis::Chance),
-                    Some(Verdict::Stable(fresh)) => {
-                        self.find_leaked_static(culprit.handler.number, fresh, slots)
-                    }
-                    _ => None,
-                };
+                let diagnosis =
+                    verdict.and_then(|it| self.diagnose(it, culprit.handler.number, slots));
                 (culprit.handler, diagnosis)
             }
         };
@@ -80,6 +75,21 @@ impl Check<'_> {
             evidence.extend(crash::listed(origin));
         }
         Ok(Failure { evidence, ..mismatch(symptom, summary, Some(handler)) })
+    }
+
+    /// Why the runs in these slots differed at an event, given how fresh processes behave there.
+    pub fn diagnose(
+        &mut self,
+        verdict: Verdict,
+        event: u64,
+        slots: [usize; 2],
+    ) -> Option<Diagnosis> {
+        match verdict {
+            Verdict::Follows { diagnosis, .. } => Some(diagnosis),
+            Verdict::Tracing => Some(Diagnosis::Tracing),
+            Verdict::Flaky => Some(Diagnosis::Chance),
+            Verdict::Stable(fresh) => self.find_leaked_static(event, fresh, slots),
+        }
     }
 
     /// Traces the culprit again and again, until it has gone two different ways.

@@ -56,10 +56,15 @@ impl Check<'_> {
             let TraceEvent { number, at, actor, kind, label, cause, .. } = one.clone();
             let handler = HandlerInfo { number, at, actor, kind, label, cause };
             let summary = format!("Two traces of one plan first differed in {handler}.");
-            // If the hashes differ too, a rare leak has changed the run itself, and not just its text.
+            // If the hashes differ too, a leak has changed the run itself, and not just its text. It may be
+            // rare, or show only in an abandoned attempt, of which the outcome says nothing.
+            let slots = [FRESH, used];
             let symptom = match one.hash == other.hash {
                 true => WORDS.into(),
-                false => Diagnosis::Chance.source(),
+                false => (self.vary_conditions(number, slots))
+                    .and_then(|verdict| self.diagnose(verdict, number, slots))
+                    .unwrap_or(Diagnosis::Chance)
+                    .source(),
             };
             let failure = mismatch(symptom, summary, Some(handler));
             Failure { evidence: show_both(&one, &other), ..failure }
