@@ -62,10 +62,13 @@ Each pair of builds made the same runs, side by side on a fully loaded machine, 
 | `DurableWrites` remembers how far it has searched each disk for each value, and searches forwards | OmniPaxos, 1,000 short runs | 9.59 | 5.98 | 1.60 |
 | The same | Raft, 2,000 short runs, twice | 14.2, 14.5 | 13.0, 13.0 | 1.10 |
 | Counts that are fresh, in place of those of 434 commits before | Raft, the same runs | 13.0, 13.0 | 11.3, 11.6 | 1.13 |
+| The same | OmniPaxos, 1,000 short runs, twice | 6.94, 6.81 | 5.91, 6.33 | 1.12 |
 | The store finds its usual link among the ten chains of three, and once for each judgement | chainkv, 600 short runs | 30.2 | 26.4 | 1.14 |
+| Fresh counts, in place of those of about 300 commits before | chainkv, 600 short runs, twice | 37.7, 39.6 | 35.4, 36.8 | 1.07 |
+| The same | chainkv, 20 checked seeds | 34.6 | 29.5 | 1.17 |
 
 `DurableWrites` had searched every file backwards, which has no vector code, for every write in doubt at every confirmation. That was 40% of a hunt of OmniPaxos, and 10% of one of Raft.
-After these two, no function has over 10% of any of the three systems' samples, and the largest are `memmove` and the systems' own handlers.
+After the first two changes, no function has over 10% of any of the three systems' samples, and the largest are `memmove` and the systems' own handlers.
 
 ## What failed
 **Keeping the old names for a package whose counts have them.** A user who upgrades would then keep the counts of crates whose dependencies have not changed. With the release's counts that gained
