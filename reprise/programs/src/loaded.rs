@@ -13,8 +13,10 @@ use reprise::history::Property;
 use reprise::registers::LINEARIZABILITY;
 use reprise_host::{Site, SiteKind};
 use reprise_linux::{Image, Roots};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::xxh3_64;
 
 /// Nothing listens here, so a client that is sent to a node which it must not use is refused.
 const CLOSED_PORT: u16 = 1;
@@ -37,6 +39,8 @@ pub struct Loaded {
     pub sites: Vec<Site>,
     pub required_probes: Vec<String>,
     pub assertions: Vec<String>,
+    /// The contents of the files that hold no machine code.
+    data_files: Vec<&'static [u8]>,
 }
 
 pub fn image(bundle: &Bundle, roots: Arc<dyn Roots>) -> Result<Image, PackError> {
@@ -76,8 +80,12 @@ pub fn load(bundle: Bundle, image: Image) {
     properties.extend(description.machines.iter().any(|it| it.is_final).then_some(FINAL_CHECK));
     properties.extend((!description.test_commands.is_empty()).then_some(TEST_COMMAND));
     properties.retain(|&it| it != LINEARIZABILITY || description.promises.registers.is_none());
+    let of_code = description.code.iter().flat_map(|code| [code.blob.0, code.rewriting.0]);
+    let not_data = BTreeSet::from_iter(of_code.chain([description.roots.0]));
+    let data = (0..bundle.blobs.len()).filter(|blob| !not_data.contains(blob));
     let loaded = Loaded {
         image,
+        data_files: data.map(|blob| bundle.blobs[blob]).collect(),
         properties,
         initial_files: description
             .machines
@@ -142,7 +150,21 @@ impl reprise::Guests for Loaded {
     }
 
     fn functions(&self, detailed: Vec<u64>) -> Vec<reprise_host::FunctionShape> {
-        self.image.function_shapes(&detailed.into_iter().collect())
+        let mut shapes = self.image.function_shapes(&detailed.into_iter().collect());
+        // All that may be a script counts as one more function, which has no addresses. That is any other file,
+        // and any argument of several words.
+        let arguments = self.description.machines.iter().flat_map(|machine| &machine.arguments);
+        let texts = arguments.filter(|text| text.contains(char::is_whitespace));
+        let scripts = texts.map(String::as_bytes).chain(self.data_files.iter().copied());
+        let digest = scripts.map(xxh3_64).fold(0, u64::wrapping_add);
+        shapes.push(reprise_host::FunctionShape {
+            file: String::new(),
+            file_number: 0,
+            code: 0..0,
+            shape: digest,
+            sites: Vec::new(),
+        });
+        shapes
     }
 }
 

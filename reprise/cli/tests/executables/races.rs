@@ -294,6 +294,21 @@ fn taking_the_io_out_of_a_window_in_a_script_is_no_fix() {
 }
 
 #[test]
+fn taking_the_io_out_of_a_window_is_no_fix_under_an_interpreter_that_has_no_known_name() {
+    let workdir = compiled("interpreter.c");
+    let build_with = |script: &str| {
+        describe_with_plain_seeds(&workdir, &format!("program = './guest'\nargs = [{script:?}]"));
+        run(&workdir, 0, "build")["build_id"].take()
+    };
+    let before = build_with("sleep begin write end");
+    workdir.write("plan.json", &stall_and_kill("write"));
+    run(&workdir, 1, "replay plan.json");
+    build_with("sleep write begin end");
+    let verify = format!("verify plan.json --before {}", text(&before));
+    assert_eq!(run(&workdir, 3, &verify)["verdict"], "inconclusive");
+}
+
+#[test]
 fn a_farms_sandbox_lists_sites_and_stalls_at_them() {
     let workdir = compiled("applied.c");
     workdir.write("sites.toml", SITES_AND_KILLS);

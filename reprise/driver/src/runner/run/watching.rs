@@ -29,7 +29,8 @@ impl Runner {
 
     /// The shapes of the functions that run in any of these plans.
     pub(crate) fn shapes_that_run(&mut self, plans: &[Plan]) -> Result<BTreeSet<u64>, RunError> {
-        let functions = self.functions(&[])?;
+        let mut functions = self.functions(&[])?;
+        functions.retain(|function| !function.code.is_empty());
         let mut watched = vec![Vec::new(); self.guest_files()?.len()];
         for function in &functions {
             let file = watched.get_mut(function.file_number);

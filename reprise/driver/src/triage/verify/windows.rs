@@ -4,6 +4,8 @@
 //! left the window open. But some function runs from one end of the window to the other. Either that function
 //! was on the stack of the stalled thread, or it is *new*: the edit has changed it, or has made it run. So the
 //! stall is tried at each site of such functions that runs.
+//!
+//! That fails if the function is a script's, since its interpreter's sites serve all statements alike.
 
 use crate::runner::Run;
 use crate::triage::parallel::run_all;
@@ -26,6 +28,10 @@ pub(super) struct Edit {
     swept: Vec<FunctionShape>,
     /// The shapes of those that are new.
     new: BTreeSet<u64>,
+    /// Those of all the new build's functions.
+    present: BTreeSet<u64>,
+    /// Whether it changes what may be a script. A build lists all that as one function with no addresses.
+    changes_scripts: bool,
 }
 
 /// The ways in which one stall of a plan must be tried.
@@ -67,9 +73,13 @@ impl Edit {
         let unchanged = BTreeSet::from_iter(old.iter().map(|function| function.shape));
         let harmless = Vec::from_iter(catches.map(with_harmless_stalls));
         let mut new = &after.shapes_that_run(&harmless)? - &before.shapes_that_run(&harmless)?;
-        let shapes = after.functions(&[])?.into_iter().map(|function| function.shape);
-        new.extend(shapes.filter(|shape| !unchanged.contains(shape)));
-        let mut edit = Edit { old, swept: Vec::new(), new };
+        let functions = after.functions(&[])?;
+        let present = BTreeSet::from_iter(functions.iter().map(|function| function.shape));
+        new.extend(&present - &unchanged);
+        let changes_scripts = functions
+            .iter()
+            .any(|function| function.code.is_empty() && new.contains(&function.shape));
+        let mut edit = Edit { old, swept: Vec::new(), new, present, changes_scripts };
         let frames = stalls.flat_map(|effect| edit.frames(effect)).flatten();
         let wanted = frames.map(|(shape, _)| shape).chain(edit.new.iter().copied());
         edit.swept = after.functions(&Vec::from_iter(wanted))?;
@@ -89,6 +99,14 @@ impl Edit {
             frames.extend(holders.map(|function| (function.shape, address - function.code.start)));
         }
         Some(frames).filter(|frames| !frames.is_empty())
+    }
+
+    /// Whether a stalled thread may have run a script, though nothing marks its program as an interpreter. The
+    /// edit then changes a script, and none of the machine code on that thread's stack.
+    pub fn may_be_in_a_script(&self, stall: Option<&FaultEffect>) -> bool {
+        let frames = stall.and_then(|effect| self.frames(effect));
+        self.changes_scripts
+            && frames.is_some_and(|all| all.iter().all(|(shape, _)| self.present.contains(shape)))
     }
 
     pub fn window_of(&self, stall: Option<&FaultEffect>) -> Window {

@@ -27,15 +27,30 @@ impl ExtendedSearch<'_> {
         if stalls.is_empty() {
             return Ok(());
         }
-        let catches = || trials.iter().filter(|trial| trial.is_catch());
         let effects = stalls.iter().filter_map(|stall| stall.1);
-        let plans = catches().take(SURVEYED_VARIATIONS).map(|catch| &catch.plan);
+        let catches = trials.iter().filter(|trial| trial.is_catch());
+        let plans = catches.take(SURVEYED_VARIATIONS).map(|catch| &catch.plan);
         let edit = Edit::between(before, *after, effects, plans)?;
-        let windows = stalls.into_iter().map(|(index, effect)| (index, edit.window_of(effect)));
+        self.sweep_windows(stalls.iter().map(|&(index, effect)| (index, edit.window_of(effect))))?;
+
+        let may_be_in_a_script = stalls.iter().any(|stall| edit.may_be_in_a_script(stall.1));
+        if may_be_in_a_script && self.seen.verdict == Verdict::Fixed {
+            self.sweep_windows(stalls.iter().map(|&(index, _)| (index, Window::Interpreted)))?;
+        }
+        Ok(())
+    }
+
+    /// Each window comes with the place of its stall in the plan.
+    fn sweep_windows(
+        &mut self,
+        windows: impl Iterator<Item = (usize, Window)>,
+    ) -> Result<(), TriageError> {
+        let Comparison { after, trials, .. } = self.comparison;
+        let original = &trials[0];
         let (interpreted, native): (Vec<_>, Vec<_>) =
             windows.partition(|(_, window)| matches!(window, Window::Interpreted));
 
-        let catches = catches().cycle();
+        let catches = trials.iter().filter(|trial| trial.is_catch()).cycle();
         let variations = catches.zip(NUMBERS_FROM..).take(VARIATIONS_MAX).map(|(catch, number)| {
             let mut plan = reroll(&with_sites_of(&original.plan, catch.plan.clone()), number);
             interpreted.iter().for_each(|(index, _)| stall_at_any_access(&mut plan, *index));
