@@ -87,7 +87,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Ignoring a bug, and not its symptom](ignoring-a-bug.md)
 - [Judging a change against its base](gate.md)
 - [Receipts: why a failing run does not count](receipts.md)
-- [Learning a base's bugs once](learning-a-base-once.md)
+- [Learning a base's bugs once](learning-a-base-once.md), and [judging the gate's 28 cases](judging-the-28-cases.md)
 - [The build of a commit](the-build-of-a-commit.md), which stands for it as a base
 - [Line coverage](line-coverage.md)
 - [Proving old bugs, and what a long hunt on the clean store found](proving-old-bugs.md)

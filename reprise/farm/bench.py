@@ -2,14 +2,17 @@
 """Measures a farm of real processes on this machine. Each command prints lines of JSON.
 
     bench.py gates MAIN CHANGE...   judges each change against a followed main, each from an empty state directory
+    bench.py rush MAIN CHANGE...    judges many changes at once, and then again those that have passed
     bench.py crowd BUILD            has many users hunt at once, each with a build of their own
     bench.py follow BUILD           follows a branch, and watches for idle cores
 
 The arguments are builds' files, as `reprise build` prints them. All but `idle` need a machine with no other load.
+With --listen, the workers are other machines'. Start them with the token that the first line gives.
 """
 
 import argparse
 import contextlib
+import itertools
 import json
 import os
 import resource
@@ -19,7 +22,7 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
@@ -46,6 +49,7 @@ class Farm:
         self.folder = Path(tempfile.mkdtemp(prefix="reprise-bench-"))
         self.cores: int = options.cores
         self.workers: int = options.workers
+        self.address: str | None = options.listen
         self.url = ""
         self.parts: list[subprocess.Popen[str]] = []
         self.worker_processes: list[int] = []
@@ -53,10 +57,12 @@ class Farm:
 
     def __enter__(self) -> Self:
         worker, database = self.token("workers", "worker"), str(self.folder / "record.sqlite")
-        serve = self.start(["farm", "serve", "--listen", "127.0.0.1:0", "--database", database], "")
+        serve = self.start(["farm", "serve", "--listen", self.address or "127.0.0.1:0", "--database", database], "")
         assert serve.stdout is not None
-        self.url = json.loads(serve.stdout.readline())["url"]
-        for number in range(self.workers):
+        self.url = json.loads(serve.stdout.readline())["url"].replace("0.0.0.0", "127.0.0.1")
+        if self.address:
+            show(worker_token=worker)
+        for number in range(0 if self.address else self.workers):
             work = ["farm", "work", "--farm", self.url, "--jobs", str(self.cores // self.workers)]
             part = self.start([*work, "--machine", f"m{number}", "--state", f"m{number}"], worker)
             self.worker_processes.append(part.pid)
@@ -109,39 +115,82 @@ class Farm:
         assert self.run("main", "hunt", "--follow", "--build", Path(build).resolve(), *source, *options)["exit"] == 0
 
 
-def gates(farm: Farm, options: argparse.Namespace) -> None:
-    main, *changes = [Path(build).resolve() for build in options.builds]
-    farm.follow(str(main))
-    time.sleep(options.seconds)
-    names = {finding["id"] for finding in farm.run("main", "findings")["findings"]}
-    show(findings_of_main=len(names))
-    farm.token("ci")
-    for number, change in enumerate(changes):
-        began, before = time.time(), own_cpu()
-        source = ["--branch", f"change-{number}", "--commit", f"{number + 2:040}", "--parent", MAIN]
-        gate = ["hunt", "--build", change, "--base", main, "--budget", options.budget, "--jobs", 2]
-        stages: dict[str, float] = {}
-        with ThreadPoolExecutor() as threads:
-            hunt = threads.submit(farm.run, "ci", *gate, *source, state=f"runner-{number}")
-            while not wait([hunt], timeout=0.5).done:
-                for status in farm.get("campaigns"):
-                    if (status.get("source") or {}).get("branch") == source[1]:
-                        stages.setdefault(str(status.get("gate")), round(time.time() - began, 1))
-        answer = hunt.result()
+class Gates:
+    """Judges changes against a followed main, and notes when each gate comes to each stage."""
+
+    def __init__(self, farm: Farm, options: argparse.Namespace) -> None:
+        self.farm = farm
+        self.main, *self.changes = [Path(build).absolute() for build in options.builds]
+        self.numbers = itertools.count()
+        self.stages: defaultdict[str, dict[str, float]] = defaultdict(dict)
+        farm.follow(str(self.main))
+        time.sleep(options.seconds)
+        self.names = {finding["id"] for finding in farm.run("main", "findings")["findings"]}
+        show(findings_of_main=len(self.names))
+        threading.Thread(target=self.watch, daemon=True).start()
+
+    def watch(self) -> None:
+        with contextlib.suppress(OSError):
+            while True:
+                for status in self.farm.get("campaigns"):
+                    branch = (status.get("source") or {}).get("branch", "")
+                    self.stages[branch].setdefault(str(status.get("gate")), time.time())
+                time.sleep(0.5)
+
+    def judge(self, change: Path, budget: float) -> Json:
+        number = next(self.numbers)
+        author, branch = f"author-{number}", f"change-{number}"
+        self.farm.token(author)
+        source = ["--branch", branch, "--commit", f"{number + 2:040}", "--parent", MAIN]
+        gate = ["hunt", "--build", change, "--base", self.main, "--budget", budget, "--first", "--jobs", 2]
+        began = time.time()
+        answer = self.farm.run(author, *gate, *source)
+        shutil.rmtree(self.farm.folder / author)
         findings = answer.get("findings", [])
         inherited = {finding["id"] for finding in findings if finding["origin"] == "inherited"}
-        show(
-            change=change.name[:12],
-            exit=answer["exit"],
-            seconds=time.time() - began,
-            stages=stages,
-            runner_cpu=own_cpu() - before,
-            cost_over_budget=answer.get("cpu_seconds", 0) / options.budget,
-            new_names=len(inherited - names),
-            origins=Counter(str(finding["origin"]) for finding in findings),
-            error=answer.get("error"),
-        )
-        names |= inherited
+        new_names = inherited - self.names
+        self.names |= inherited
+        counting = [finding for finding in findings if finding["origin"] in ("introduced", "undecided")]
+        return {
+            "change": change.name[:32],
+            "budget": budget,
+            "exit": answer["exit"],
+            "seconds": time.time() - began,
+            "stages": {stage: round(at - began, 1) for stage, at in self.stages[branch].copy().items()},
+            "cost_over_budget": answer.get("cpu_seconds", 0) / budget,
+            "new_names": len(new_names),
+            "inherited": len(inherited),
+            "counting": [[finding["symptom"], finding.get("comparison")] for finding in counting],
+            "error": answer.get("error") or answer.get("shortfall"),
+        }
+
+
+def gates(farm: Farm, options: argparse.Namespace) -> None:
+    judged = Gates(farm, options)
+    for change in judged.changes:
+        before = own_cpu()
+        outcome = judged.judge(change, options.budget)
+        show(**outcome, runner_cpu=own_cpu() - before)
+
+
+def rush(farm: Farm, options: argparse.Namespace) -> None:
+    """The first gates have all of main's bugs to learn. The later ones each have 25 cores, and what those learnt."""
+    judged = Gates(farm, options)
+    passed: list[Path] = []
+
+    def judge(change: Path, budget: float) -> None:
+        outcome = judged.judge(change, budget)
+        show(**outcome)
+        if outcome["exit"] == 0:
+            passed.append(change)
+
+    with ThreadPoolExecutor(options.gates) as first, ThreadPoolExecutor(max(1, farm.cores // 25)) as later:
+        changes = itertools.islice(itertools.cycle(judged.changes), options.gates)
+        learning = [first.submit(judge, change, options.first_budget) for change in changes]
+        wait(learning, timeout=options.patience)
+        again = [later.submit(judge, change, options.budget) for change in dict.fromkeys(passed.copy())]
+        for gate in learning + again:
+            gate.result()
 
 
 def crowd(farm: Farm, options: argparse.Namespace) -> None:
@@ -245,7 +294,7 @@ def own_cpu() -> float:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    commands = {command.__name__: command for command in (gates, crowd, follow)}
+    commands = {command.__name__: command for command in (gates, rush, crowd, follow)}
     parser.add_argument("command", choices=commands)
     parser.add_argument("builds", nargs="+")
     parser.add_argument("--reprise", default="target/release/reprise")
@@ -255,6 +304,10 @@ def main() -> None:
     parser.add_argument(
         "--seconds", type=float, default=60, help="how long to measure, or main's start before the gates"
     )
+    parser.add_argument("--listen", help="the coordinator's address, if the workers are other machines'")
+    parser.add_argument("--gates", type=int, default=40, help="how many a rush begins with")
+    parser.add_argument("--first-budget", type=float, default=120, help="of each of those")
+    parser.add_argument("--patience", type=float, default=420, help="how long the later ones wait for those")
     parser.add_argument("--users", type=int, default=10, help="for each core")
     parser.add_argument("--more", nargs=argparse.REMAINDER, default=[], help="options of the standing hunt")
     options = parser.parse_args()

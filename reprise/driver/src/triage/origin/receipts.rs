@@ -324,10 +324,16 @@ impl Search<'_> {
     fn failure_of_base(&self, witness: &Witness) -> Result<Option<Witness>, TriageError> {
         let is_sought = |run: &Run| is_shown(witness.failure(), run);
         let lucks = (0..LUCKS_MAX).map(|luck| reroll(&witness.plan, luck));
-        let plans = Vec::from_iter([witness.plan.clone()].into_iter().chain(lucks));
-        let runs = run_until(self.ready.base, &plans, RunMode::Once, |_, run| is_sought(run))?.runs;
-        let last = plans.into_iter().zip(runs).next_back();
-        Ok(last.and_then(|(plan, run)| Some(Witness { plan, run: run.filter(is_sought)? })))
+        // The same luck mostly does, so spare jobs do not run the others ahead of it.
+        for plans in [vec![witness.plan.clone()], lucks.collect()] {
+            let batch = run_until(self.ready.base, &plans, RunMode::Once, |_, run| is_sought(run))?;
+            if let Some((plan, Some(run))) = plans.into_iter().zip(batch.runs).next_back()
+                && is_sought(&run)
+            {
+                return Ok(Some(Witness { plan, run }));
+            }
+        }
+        Ok(None)
     }
 
     /// Shrinks a failure of the base there, and adds its filter. One that is too fragile to vary gives none,
