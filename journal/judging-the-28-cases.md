@@ -24,8 +24,8 @@ Running every inherited failure again would be exact, but each gate would then r
 
 ## Where a first gate's cost goes
 
-We timed each step of `heartbeat-at-every-tick`, on a busy machine. Most filters take 2 to 10 core-seconds, and the gate learns about 35, since one bug is learnt again for each symptom and each family of fault.
-Five took 42, 78, 94, 98 and 344, which is more than all the others together.
+We timed each step of `heartbeat-at-every-tick`, on a busy machine. Most filters take 2 to 15 core-seconds, and the gate learnt 31 before we stopped it, since one bug is learnt again for each symptom and each family of fault.
+Five took 42, 78, 94, 98 and about 350, which is three times as much as all the others together.
 
 **The limits count simulated events, and a history's check is no event.** The dearest filter had a limit of 15 million events, which is meant to be ten core-seconds. Its runs had 55,000 events, and took 0.5 to 1.8 s each where such runs usually take 0.04. We take the check to be the cause, since the base's bugs make histories hard and some of those runs gave up, but we have no profile of one.
 
