@@ -151,6 +151,7 @@ class Gates:
         new_names = inherited - self.names
         self.names |= inherited
         counting = [finding for finding in findings if finding["origin"] in ("introduced", "undecided")]
+        counting = [finding for finding in counting if finding["comparison"].get("doubt") != "unfinished"]
         return {
             "change": change.name[:32],
             "budget": budget,
@@ -160,7 +161,7 @@ class Gates:
             "cost_over_budget": answer.get("cpu_seconds", 0) / budget,
             "new_names": len(new_names),
             "inherited": len(inherited),
-            "counting": [[finding["symptom"], finding.get("comparison")] for finding in counting],
+            "counting": [[finding["symptom"], finding["comparison"]] for finding in counting],
             "error": answer.get("error") or answer.get("shortfall"),
         }
 
