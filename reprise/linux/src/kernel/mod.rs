@@ -83,8 +83,8 @@ pub(crate) struct Kernel {
     pub root: EntryId,
     first_user: User,
     patches: Patches,
-    /// How many more accesses are to be searched for reads of those.
-    accesses_to_watch: u64,
+    /// The search for reads of those.
+    read_watch: code_reads::ReadWatch,
     pub node: NodeId,
     pub hostname: String,
     pub cluster: Rc<crate::Cluster>,
@@ -324,7 +324,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
-            accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
+            read_watch: code_reads::ReadWatch::new(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             cluster: command.cluster.clone(),
