@@ -436,6 +436,23 @@ fn a_farm_whose_only_worker_is_broken_keeps_a_good_build_for_half_an_hour() {
     }
 }
 
+/// Until some campaign has run, the farm has no canary by which to tell a broken worker from a broken build.
+#[test]
+#[should_panic(expected = "a good build was blamed")]
+fn known_issue_a_new_farm_whose_only_worker_is_broken_keeps_a_good_build() {
+    let settings = Settings { canary_every: Some(Duration::from_secs(600)), ..Settings::default() };
+    let mut farm = Farm::with(TestDatabase::sqlite(), settings);
+    let mut broken = FakeWorker::new("broken", never);
+    let id = farm.submit("ann", "0..20");
+    for _ in 0..6 {
+        fail_all_work(&farm, &mut broken);
+        farm.pass(Duration::from_secs(10));
+        farm.grouper.step().unwrap();
+    }
+    let ending = farm.finish(id, &mut fake_workers(3, never)).ending;
+    assert_eq!(ending, Some(Ending::Complete), "a good build was blamed");
+}
+
 #[test]
 fn a_build_is_soon_blamed_if_the_only_worker_can_run_the_canary() {
     let (mut farm, worker, id) = lone_worker_in_trouble();

@@ -348,6 +348,25 @@ mod tests {
         }
     }
 
+    /// A field that the program assigns to is taken for state, which a true fix may change.
+    #[test]
+    #[should_panic(expected = "the looser limit went unnoticed")]
+    fn known_issue_a_looser_limit_in_a_field_that_is_assigned_to_is_noticed() {
+        let with_limit = |limit: u64| -> Sources {
+            let text = format!(
+                r#"impl Node {{
+                    fn on_election(&mut self) {{ self.age_max = {limit}; }}
+                    fn read(&self) {{ always!(host, self.age <= self.age_max, "fresh"); }}
+                }}"#
+            );
+            [("node.rs".into(), text)].into()
+        };
+        let failure = Failure::from(Violation::new("fresh", "assertion failed", ""));
+        let (old, new) = (with_limit(5), with_limit(500));
+        let noticed = changed_check(&failure, &old, &new).or(changed_input(&failure, &old, &new));
+        assert!(noticed.is_some(), "the looser limit went unnoticed");
+    }
+
     #[test]
     fn a_looser_limit_within_a_check_is_noticed_and_a_fix_beside_it_is_not() {
         let violation = |property, symptom| Failure::from(Violation::new(property, symptom, ""));
