@@ -24,7 +24,7 @@ The outputs were made on a busy machine, on up to eight cores, once each.
 | The first hunt, with `--first` | 61 | It found the missing sync. |
 | `verify` of a sync before the write | About 30 | `not_fixed`, though the original plan passed. |
 | `verify` of the right fix | Over 530 | It was stopped in its fresh seeds, with 19 minutes to go, and resumed with `--seeds 32`. The page says so. |
-| A harmless gate with `--seconds 20`, and that bug on main | 788 | `inherited`. It ran for 145 s before it compared. |
+| A harmless gate with `--seconds 20`, and that bug on main | 788 | `inherited`. It took 145 s, most of it comparing. |
 | A gate of a change that removes the sync, on a farm | 378 | `introduced` |
 | A gate of a change that crashes at every restart | 1,109 | **`undecided`:** of 2,048 variations none failed, although 139 of 266 runs had. The shrinker had moved the kill into the first boot, and each variation moved it out again. That has since been fixed. |
 
@@ -52,3 +52,5 @@ A reader who had only the manual, and ran nothing, answered ten practical questi
 The pages with a command and its output were easy. Nearly every passage that failed was a rule with no example, or one sentence that held three cases. The writer had found none of these by reading the pages again.
 
 **Running the new advice showed that some of it was wrong.** For replicas that lag, the obvious answer was `registers = ["convergence"]` with the workload from `init`. A server that never synced passed 445 runs under that, since the workload overwrites its four keys before the calm is over. With a new key for each write, four of the first six runs failed. The page now says so.
+
+The README's five commands for your own system were then run in order, on that server as an executable script with the workload from `init`. Each worked. Only `verify` had an option added, `--seeds 16`, to save time.
