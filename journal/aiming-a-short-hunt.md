@@ -37,9 +37,29 @@ Percent of all core-seconds, in hunts that stop at their first failure.
 | Sites that use a writable shared mapping have a pool of their own, with the largest weight. | SQLite's stalls alone: two finds in 26 core-seconds, from one in 51. That is within the noise. |
 | A failure's check leaves out the untraced second run, which only serves to reverse a handler's addresses. | One run of five, or none in a process that is new. |
 | Stalls at sites and between accesses count as ordinary scheduling, and need no watch for set-up. | 17 core-seconds for PostgreSQL's write skew, and 3 for SQLite. |
-| For a wrong answer, reads of code are watched for 2^23 accesses after each load, and not for 2^26 in each life. | See [the results](../docs/results.md#other-teams-bugs). |
+| For a wrong answer, reads of code are watched for 2^23 accesses after each load, and not for 2^26 in each life. | That run costs 6 core-seconds for etcd, from 20 to 27, and 7 for the ledger, from 12. chainkv's stays at 6. |
 
 The last was first done for every failure. But a program that checks its code after some work would then have been blamed for its own `abort`. A failed self-test does not give a wrong answer, so only those get the short watch.
+
+## Whole hunts
+
+These are core-seconds of search for each find, with the misses' time included and the confirmation left out. *First version* had the two designs that lost, and not the last shares, the pool of shared mappings or the short watch.
+The last column ran on another machine of the same kind, and its ledger was compiled with its hooks. [The results](../docs/results.md#other-teams-bugs) have its single hunts.
+
+| | Before | First version | Now |
+|---|---|---|---|
+| etcd 3.5.1 | 162, in 4 finds | 135, in 5 | 224, in 5 |
+| The ledger's four | 40, in 11 | 46, in 11 | 68, in 9 |
+| SQLite | 143, in 2 | 300, in 1 | 87, in 4 |
+| PostgreSQL's write skew | 475, in 1 | 226, in 2 | 435, in 1 |
+| PostgreSQL's index | 40, in 5 | 23, in 6 | 64, in 3 |
+| Hunts of 60 core-seconds that find one of chainkv's sixteen | 11 of 48 | 12 of 48 | 26 of 96 |
+| Confirming etcd's failure, and the ledger's | 37 and 25 | 38 and 19 | 27 and 19 |
+
+**No gain in the search is shown, and the ledger may be worse.** With so few finds a figure is uncertain by a factor of two, and all the differences lie within that. We had expected twice the finds from ending the opening.
+But random plans are the best search for most of these bugs, and they made 16 of the last column's 66 finds with a quarter of the time. Kills at sites made 12 with a fifth. No division of the time among today's specialists can reach the goals. That needs a way to tell beforehand which stall is worth a restart.
+
+The last release finds the ledger's stale read and its restarted leader in about 10 core-seconds, where every later version needs 30 to 100. That is the first thing to trace.
 
 ## What lost
 
