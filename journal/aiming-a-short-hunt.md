@@ -49,7 +49,7 @@ The last column ran on another machine of the same kind, and its ledger was comp
 | | Before | First version | Now |
 |---|---|---|---|
 | etcd 3.5.1 | 162, in 4 finds | 135, in 5 | 224, in 5 |
-| The ledger's four | 40, in 11 | 46, in 11 | 68, in 9 |
+| The ledger's four | 51, in 11 | 44, in 11 | 68, in 9 |
 | SQLite | 143, in 2 | 300, in 1 | 87, in 4 |
 | PostgreSQL's write skew | 475, in 1 | 226, in 2 | 435, in 1 |
 | PostgreSQL's index | 40, in 5 | 23, in 6 | 64, in 3 |
@@ -57,9 +57,10 @@ The last column ran on another machine of the same kind, and its ledger was comp
 | Confirming etcd's failure, and the ledger's | 37 and 25 | 38 and 19 | 27 and 19 |
 
 **No gain in the search is shown, and the ledger may be worse.** With so few finds a figure is uncertain by a factor of two, and all the differences lie within that. We had expected twice the finds from ending the opening.
-But random plans are the best search for most of these bugs, and they made 16 of the last column's 66 finds with a quarter of the time. Kills at sites made 12 with a fifth. No division of the time among today's specialists can reach the goals. That needs a way to tell beforehand which stall is worth a restart.
+But random plans are the best search for most of these bugs, and they made 16 of the 66 failures in the last measurement with a quarter of the time. Kills at sites made 12 with a fifth. No division of the time among today's specialists can reach the goals. That needs a way to tell beforehand which stall is worth a restart.
 
-The last release finds the ledger's stale read and its restarted leader in about 10 core-seconds, where every later version needs 30 to 100. That is the first thing to trace.
+The last release finds the ledger's stale read and its restarted leader in about 10 core-seconds, where later versions mostly need over 30. That is the first thing to trace.
+In single hunts of 40 core-seconds beside the first two columns, it found only the restarted leader, at 38, and SQLite's bug, at 47.
 
 ## What lost
 
