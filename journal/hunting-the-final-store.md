@@ -32,10 +32,11 @@ The new one tries every phase for three seconds, on a quick network, and failed 
 A farm made three million short runs of the store as it was before this work. No history was wrong, but three findings broke `durability`.
 
 **A failed sync gave up an intact replica** (two findings, 69 runs). A node saves writes that another history may lack to a small file, before it overwrites them. If that failed, it renamed its whole directory to `superseded.*`, on the theory that renaming needs no room.
-The data was kept and other nodes had it, but the node had become blank, so the cluster had one copy fewer than the faults explain. Renaming gained nothing either, since a second copy needs more room than the file did. The node now exits, as for any disk error, and its next process tries again.
+The data was kept and other nodes had it, but the node had become blank, so the cluster had one copy fewer than the faults explain. Renaming gained nothing either, since a second copy needs more room than the file did. The node now exits, as for any disk error, and its next process tries again. On a disk that stays full it keeps exiting until room is made, which no test pins.
 
-**The fault budget allowed a loss that no store can notice** (2 runs, [plan](bugs/refilled-disks-pass-for-emptied.plan.json)). Two members of a chain of three went back by half a second, and the third was wiped, which destroyed every copy of a write. The budget allows that only if three disks are then empty, so that the store must stay silent.
-It counted two nodes that had deleted outdated data to make room. But those stop being blank once they have their copy, and must: the same disks, with no rollback, are one wipe that the store has to survive alone. The budget now counts such a disk as old, for as long as the process that emptied it runs.
+**The fault budget allowed a loss that no promise covers** (2 runs, [plan](bugs/refilled-disks-pass-for-emptied.plan.json)). Two members of a chain of three went back by half a second, and the third was wiped, which destroyed every copy of a write. The budget allows that only if three disks are then empty, so that the store must stay silent.
+It counted two nodes that had deleted outdated data to make room. But those stop being blank once they have their copy. Otherwise the same disks, with no rollback, would need an operator after a single wipe.
+The budget now counts such a disk as old, for as long as the process that emptied it runs. **So it is narrower in that one state,** where it now withholds the wipe, just as it did if those disks had room.
 
 Hunts that varied those three plans for about 200 core-seconds broke `durability` in 39 runs of 5,041 before the two changes, and in none of 5,611 after.
 
