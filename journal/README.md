@@ -31,7 +31,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
 - [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
-- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), [stories in files](stories-in-files.md), [a tutorial on the tokio ledger](ledger-tutorial.md), and [two bugs of the clean ledger](two-bugs-of-the-clean-ledger.md)
+- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), [stories in files](stories-in-files.md), [a tutorial on the tokio ledger](ledger-tutorial.md), [two bugs of the clean ledger](two-bugs-of-the-clean-ledger.md), and [reading its explanations blind](reading-explanations-blind.md)
 - [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [The first core-seconds of a hunt of executables](the-first-core-seconds.md)
