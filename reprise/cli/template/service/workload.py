@@ -1,4 +1,4 @@
-"""Reads and writes a few keys on the nodes that its arguments name, and prints its history.
+"""Reads and writes keys on the nodes that its arguments name, and prints its history.
 
 Make `read` and `write` call your service. An exception means that the request may or may not have
 taken effect, so let every timeout and every doubtful answer raise one.
@@ -13,7 +13,9 @@ import time
 from contextlib import closing
 from http import HTTPStatus
 
-KEYS = ["k0", "k1", "k2", "k3"]
+# Sessions race on these. The next write soon hides a lost one, though, so others are written once.
+BUSY_KEYS = ["k0", "k1", "k2", "k3"]
+KEPT_KEYS: list[str] = []
 SESSIONS = 3
 
 
@@ -49,13 +51,19 @@ def say(line: str) -> None:
 
 
 def make_one_call(session: int, node: str) -> None:
-    key = random.choice(KEYS)
+    key = random.choice(BUSY_KEYS)
+    is_kept = random.choice(["busy", "kept"]) == "kept"
     if random.choice(["read", "write"]) == "read":
+        if is_kept and KEPT_KEYS:
+            key = random.choice(KEPT_KEYS)
         say(f"history: {session} read {key}")
         say(f"history: {session} ok {read(node, key) or 'nil'}")
     else:
         # No value is written twice, so a read shows which write it saw.
         value = f"{random.getrandbits(64):016x}"
+        if is_kept:
+            key = f"k{int(value, 16)}"
+            KEPT_KEYS.append(key)
         say(f"history: {session} write {key} {value}")
         write(node, key, value)
         say(f"history: {session} ok")

@@ -164,3 +164,25 @@ fn a_service_goes_from_init_to_a_finding_and_a_passing_test() {
     let again = Running::start(&mut command(&workdir, "init --system")).finish();
     assert!(text(&again.json(2)["error"]).contains("reprise.toml exists"));
 }
+
+#[test]
+fn the_workload_of_init_shows_a_lost_write_although_reads_may_lag() {
+    let workdir = Workdir::new();
+    let unsynced = include_str!("../../../../examples/items/server.py");
+    workdir.write("server.py", unsynced);
+    let mut init = command(&workdir, "init --system");
+    Running::start(init.args(["--", "python3", "server.py", "8080"])).finish().json(0);
+    let promises = "[promises]\nregisters = ['convergence']\nconverge_within = '5s'";
+    let description = workdir.read("reprise.toml").replace("# setup_complete", "setup_complete");
+    workdir.write("reprise.toml", &format!("{description}\n{promises}"));
+    workdir.write("cut.story", "wait 5s\ncut_power all\nwait 100ms\nrestart all\nwait 5s");
+
+    let report = run_here(&workdir, 1, "test cut.story --jobs 2")["tests"][0]["report"].take();
+    assert!(text(&report).contains("no convergence"), "{report}");
+
+    let last_step = "        self.items[key] = value\n\n\n";
+    let synced = unsynced.replace(last_step, &format!("        os.fsync(self.log)\n{last_step}"));
+    let folder_synced = "os.fsync(os.open('.', os.O_RDONLY))\nHTTPServer((";
+    workdir.write("server.py", &synced.replace("HTTPServer((", folder_synced));
+    run_here(&workdir, 0, "test cut.story --seeds 0..2 --jobs 2");
+}
