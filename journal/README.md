@@ -35,6 +35,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [The first core-seconds of a hunt of executables](the-first-core-seconds.md)
+- [Aiming a short hunt of executables](aiming-a-short-hunt.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
@@ -101,6 +102,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Precedents and abstract states](precedents-and-states.md)
 - [Sequels and twists](sequels-and-twists.md), and other ways to make a plan
 - [Where a hunt's time goes](where-a-hunts-time-goes.md), and whether other shares would find more
+- [Wide and long hunts](wide-and-long-hunts.md)
 - [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
@@ -232,6 +234,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [Reading a write's keys once](reading-once.md), and merging on four cores
+- [A small node's memory](a-small-nodes-memory.md): over half of it was free, and a slow disk cost a thread for each read
+- [Hunting the final store](hunting-the-final-store.md): five mistakes planted in reading once, and what hunts of the clean store still find
 - [The slowest requests](the-slowest-requests.md)
 
 ## The code and its tests

@@ -13,9 +13,30 @@ use reprise_host::Patches;
 /// So many accesses are watched in each life of a node. A self-test comes at the start, and this is
 /// enough for one of many megabytes.
 const ACCESSES_MAX: u64 = 1 << 26;
+/// With [`Patches::NotingBriefly`], only so many of them follow each load of a program or a library.
+const ACCESSES_PER_LOAD: u64 = 1 << 23;
 
-pub(super) fn accesses_to_watch(patches: Patches) -> u64 {
-    if patches == Patches::Noting { ACCESSES_MAX } else { 0 }
+/// How many accesses are watched.
+pub(super) struct ReadWatch {
+    per_load: u64,
+    left: u64,
+    spent: u64,
+}
+
+impl ReadWatch {
+    pub fn new(patches: Patches) -> ReadWatch {
+        let per_load = match patches {
+            Patches::Noting => ACCESSES_MAX,
+            Patches::NotingBriefly => ACCESSES_PER_LOAD,
+            _ => 0,
+        };
+        ReadWatch { per_load, left: 0, spent: 0 }
+    }
+
+    /// Called when a program or a library is loaded.
+    pub fn renew(&mut self) {
+        self.left = self.per_load.min(ACCESSES_MAX.saturating_sub(self.spent));
+    }
 }
 
 impl Running<'_> {
@@ -28,7 +49,7 @@ impl Running<'_> {
 
     #[inline(always)]
     fn reads_log(&self) -> bool {
-        self.accesses_to_watch > 0 || self.is_taking_census()
+        self.read_watch.left > 0 || self.is_taking_census()
     }
 
     #[cold]
@@ -55,11 +76,12 @@ impl Running<'_> {
     pub(super) fn note_logged_reads(&mut self, room: u64) {
         const CACHED_PAGES: usize = 64;
         self.count_logged_sites(room);
-        if self.accesses_to_watch == 0 {
+        if self.read_watch.left == 0 {
             return;
         }
         let left = self.arena.processor.room_in_log();
-        self.accesses_to_watch = self.accesses_to_watch.saturating_sub(room - left);
+        self.read_watch.left = self.read_watch.left.saturating_sub(room - left);
+        self.read_watch.spent += room - left;
         let mut data_pages = [0; CACHED_PAGES];
         for access in (left + 1..=room).map(|place| self.arena.processor.logged(place)) {
             let page = access.address / PAGE;

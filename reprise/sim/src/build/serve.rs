@@ -44,6 +44,9 @@ pub fn serve<S: System + 'static>(variant: &str) -> Status {
     under_watchdog(socket, move || {
         sys::vary_heap(variant);
         sys::find_generators();
+        if S::guests().is_some() {
+            sys::draw_hash_keys();
+        }
         let mut server = Server::new(recorder);
         // Emulators and some sandboxes refuse these two. The wrappers and comparison remain.
         sys::trap_cycle_counter();
@@ -269,7 +272,8 @@ fn supervised<T>(limits: Limits, work: impl FnOnce() -> T) -> T {
     crate::afterlife::begin_run();
     output::allow(limits.output_bytes);
     watchdog::allow(limits);
-    PATCHES.set(limits.patches);
+    let is_brief = limits.patches == Patches::Noting && limits.notes_briefly;
+    PATCHES.set(if is_brief { Patches::NotingBriefly } else { limits.patches });
     sys::allow_memory(Some(limits.memory_bytes));
     crash_report::set_armed(true);
     let result = work();

@@ -8,15 +8,19 @@
 //! - `near` compares the builds near one shrunk plan, which gives a receipt, a veto or blame.
 //! - `places` proposes other plans to the base, since an edit may have moved a bug.
 //! - `lenient` lets the base run plans that name what the change has added.
+//! - `earlier` asks both builds about the receipts of earlier comparisons.
 //! - `behind` finds the failures that a run's first one hides.
+//! - `side_by_side` shares the cores among symptoms.
 
 mod behind;
+mod earlier;
 mod lenient;
 mod near;
 mod no_verdict;
 mod places;
 mod receipts;
 mod screen;
+mod side_by_side;
 
 pub use behind::symptoms;
 pub use no_verdict::OtherLucks;
@@ -134,6 +138,13 @@ impl Attribution {
             receipts: Vec::new(),
             base: None,
         }
+    }
+
+    /// Whether variations were run, and said nothing of either build.
+    fn is_too_fragile(&self) -> bool {
+        self.origin == BugOrigin::Undecided
+            && self.variations > 0
+            && self.failed + self.failed_on_base + self.hidden_on_base == 0
     }
 
     /// Undecided for this reason, with no variations.
