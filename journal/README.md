@@ -268,6 +268,7 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 - [Checking the redesigned farm](checking-the-redesigned-farm.md)
 - [Checking the store, and its changed checks, from outside](checking-the-store-again.md)
 - The last checks of [the store](checking-the-finished-store.md), [the farm](checking-the-farm-again.md) and [the tester](checking-declarations-and-the-gate.md)
+- [Running the outside cases of executables again](rerunning-the-outside-cases.md)
 - [The final measurements](final-measurements.md)
 
 ## Single bugs

@@ -33,3 +33,20 @@ These are single trials on a busy machine, with a simulator that was not fully o
 | The gate, without its compilations | 375 |
 
 The gate first had `--runs 100`. Its runs go past a violation, so it made them all, for 274 core-seconds, and had 68 failures to compare. Three seeds are enough. Most of what is left is its search of the base, of about a thousand runs.
+
+## The whole page in one go
+
+It passed, once, in 1,760 core-seconds. That was on eight cores that other work shared, with a driver and a simulator that were not fully optimised.
+
+| Step | Core-seconds | Of which compiling, about |
+|---|--:|--:|
+| The hunt | 364 | 330 |
+| `explain` and `replay --logs` | 43 | |
+| The failing story | 31 | |
+| `verify --variations 48 --seeds 4` | 339 | 90 |
+| The story and the saved plan | 12 | |
+| The gate | 966 | 490 |
+
+Half of that is the compiler. The gate compiles every dependency again for the base, and then compares for about 470 core-seconds, although the bug shows in every seed.
+The steps come one after another, and took over 13 minutes. So the page stays out of the ordinary CI, where it would have six. That misses the goal of a tutorial that CI runs.
+Starting the base's copy from the working tree's `target` would save about 300 core-seconds. It was not tried, since cargo judges freshness by times, and a stale output would give the base the change's code.
