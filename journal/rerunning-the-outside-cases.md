@@ -13,7 +13,7 @@ The four that do not hold as written all ask for something that reprise now deli
 
 | Case | What happens | With what it holds | The project's own test |
 |---|---|---|---|
-| `set-up-complete`, `quiet-period` | No run fails, but the hunt exits with 2. Their one program also has other workloads' assertions, which nothing reaches. [No rule can pass that safely](unreached-assertions.md#no-rule-meets-both). | `may_not_reach`, naming those | `executables/phases.rs` |
+| `set-up-complete`, `quiet-period` | No run fails, but the hunt exits with 2. Their one program also has other workloads' assertions, which nothing reaches. [No rule can pass that safely](unreached-assertions.md#no-rule-meets-both). | `may_not_reach`, naming those | `executables/phases.rs`, `executables/steering.rs` |
 | `buggify-in-a-process` | The hunt exits with 2, and says that the site is compiled out. | The feature `reprise-host/simulation`, as the case itself allows | `executables/hooks.rs` |
 | A C node that prints `fatal error`, and exits with 1 | It is no panic, but it is a `node_exit`, since a node's error status is now a finding. | `may_exit_with = [1]` | `a_fatal_error_is_a_panic_only_with_the_stacks_of_go` |
 
