@@ -51,6 +51,6 @@ A reader who had only the manual, and ran nothing, answered ten practical questi
 
 The pages with a command and its output were easy. Nearly every passage that failed was a rule with no example, or one sentence that held three cases. The writer had found none of these by reading the pages again.
 
-**Running the new advice showed that some of it was wrong.** For replicas that lag, the obvious answer was `registers = ["convergence"]` with the workload from `init`. A server that never synced passed 445 runs under that, since the workload overwrites its four keys before the calm is over. With a new key for each write, four of the first six runs failed. The page now says so.
+**Running the new advice showed that some of it was wrong.** For replicas that lag, the obvious answer was `registers = ["convergence"]` with the workload from `init`. A server that never synced passed 445 runs under that, since the workload overwrites its four keys before the calm is over. With a new key for each write, four of the first six runs failed. The workload from `init` now writes some keys only once.
 
 The README's five commands for your own system were then run in order, on that server as an executable script with the workload from `init`. Each worked. Only `verify` had an option added, `--seeds 16`, to save time.
