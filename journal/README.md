@@ -31,10 +31,11 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Running other people's harnesses as written](real-harnesses.md): compose, Kubernetes, addresses and 32 machines
 - [A ready-made S3](ready-made-s3.md)
 - [AddressSanitizer in one address space](address-sanitizer.md)
-- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), [stories in files](stories-in-files.md), and [a tutorial on the tokio ledger](ledger-tutorial.md)
+- [Hooks in executables](hooks-in-executables.md), [patches and bases of them](patching-executables.md), [stories in files](stories-in-files.md), [a tutorial on the tokio ledger](ledger-tutorial.md), and [two bugs of the clean ledger](two-bugs-of-the-clean-ledger.md)
 - [Explaining what the servers did](explaining-executables.md), and [what a shrink of them paid for](shrinking-executables.md)
 - [Stopping a thread between any two accesses](stopping-between-accesses.md), and [at one site](stalls-at-sites.md)
 - [The first core-seconds of a hunt of executables](the-first-core-seconds.md)
+- [Aiming a short hunt of executables](aiming-a-short-hunt.md)
 - [Comparing random calls with real Linux](random-calls.md)
 - [Small savings in runs of executables](cheaper-executables.md)
 - [Quiet periods](quiet-periods.md), [roles](roles-of-executables.md) and [steered choices](steered-workloads.md)
@@ -100,6 +101,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Regroupings, held steps and blackouts](regroupings-and-held-steps.md)
 - [Precedents and abstract states](precedents-and-states.md)
 - [Sequels and twists](sequels-and-twists.md), and other ways to make a plan
+- [Where a hunt's time goes](where-a-hunts-time-goes.md), and whether other shares would find more
+- [Wide and long hunts](wide-and-long-hunts.md)
 - [Sharing features between cores](sharing-features.md), and what else a hunt no longer repeats
 - [Reporting what a hunt left out](gaps.md)
 - [Interrupting each step of a runbook](interrupted-steps.md)
@@ -231,6 +234,8 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [Reading a write's keys once](reading-once.md), and merging on four cores
+- [A small node's memory](a-small-nodes-memory.md): over half of it was free, and a slow disk cost a thread for each read
+- [Hunting the final store](hunting-the-final-store.md): five mistakes planted in reading once, and what hunts of the clean store still find
 - [The slowest requests](the-slowest-requests.md)
 
 ## The code and its tests
@@ -242,7 +247,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
 - [A fault, a check and a command, from the documents](second-contributions.md)
 - [Fewer crates, and shorter documents](fewer-crates.md)
-- [A shorter manual](a-shorter-manual.md)
+- [A shorter manual](a-shorter-manual.md), and then [a manual by task](a-manual-by-task.md), with real output
 - [Moving the checks of upgrades into the Rust tests](moving-the-upgrade-checks.md)
 - [Moving the store's audit there too](moving-the-store-audit.md)
 - [Installing without a checkout](installing-without-a-checkout.md)

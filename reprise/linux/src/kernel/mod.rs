@@ -83,8 +83,8 @@ pub(crate) struct Kernel {
     pub root: EntryId,
     first_user: User,
     patches: Patches,
-    /// How many more accesses are to be searched for reads of those.
-    accesses_to_watch: u64,
+    /// The search for reads of those.
+    read_watch: code_reads::ReadWatch,
     pub node: NodeId,
     pub hostname: String,
     pub cluster: Rc<crate::Cluster>,
@@ -208,6 +208,10 @@ impl Thread {
         self.registers.rax == libc::SYS_sched_yield as u64
     }
 
+    fn is_at_hook(&self) -> bool {
+        self.registers.rax as u32 == reprise_host::tester::HOOK_CALL
+    }
+
     /// Its integer registers and the address of its instruction.
     pub fn general_registers(&mut self) -> [u64; 17] {
         let [registers @ .., _flags] = self.registers.in_signal_order().map(|it| *it);
@@ -320,7 +324,7 @@ impl Kernel {
         Kernel {
             image: image.clone(),
             patches: image.fewest(machine(host).patches()),
-            accesses_to_watch: code_reads::accesses_to_watch(machine(host).patches()),
+            read_watch: code_reads::ReadWatch::new(machine(host).patches()),
             node,
             hostname: command.hostname.clone(),
             cluster: command.cluster.clone(),

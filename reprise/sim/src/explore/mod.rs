@@ -1,5 +1,5 @@
 //! Guided search: short runs that are dense with faults, most of them mutations of earlier runs
-//! that showed something rare. See `docs/reprise/guide.md`.
+//! that showed something rare. See `docs/concepts/search.md`.
 //!
 //! This file makes one run at a time, as the driver asks. `strategy` chooses plans and learns from
 //! runs. `repair` fits a saved plan to this build, and `fingerprint` finds where its run changed.
@@ -187,10 +187,10 @@ impl Search {
             let shorter = short_calm.saturating_sub(step * (PASSES_PER_RETRY - 1));
             *short_calm = shorter.max(calm / 64);
         } else if outcome.ignored.is_none() {
-            *short_calm = match outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
-                true => longer,
-                false => short_calm.saturating_sub(step).max(calm / 64),
-            };
+            // A run that lengthens its own calm needs no retry, so the others need not pay for it.
+            if !outcome.stats.contains_key(crate::run::LENGTHENED_CALMS) {
+                *short_calm = short_calm.saturating_sub(step).max(calm / 64);
+            }
             new = self.strategy.learn(prepared.candidate, observation);
         }
         let faults = outcome.faults.into_iter().filter(|fault| fault.count > 0);
