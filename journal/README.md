@@ -231,6 +231,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Judging a node by comparison with the others](judging-health.md): slow disks and links, overload and cold reads
 - [One race for health](one-race-for-health.md): failover in 0.15 s, probes that all nodes run alike, and counting lost messages
 - [Trials of links](trials-of-links.md): five causes behind the failures of hunts of the clean store, and one mean for slow, erratic and lossy links
+- [The store on five machines](five-machines.md): 60,000 operations a second, failover and power cuts
 - [Twenty times as much data as memory](twenty-times-memory.md)
 - [A copy gives way to clients](a-copy-gives-way.md)
 - [Reading a write's keys once](reading-once.md), and merging on four cores
@@ -267,6 +268,7 @@ Their reviewers and readers were models, so their judgements are model-labelled.
 - [Checking rebuilds, backups and the scrub from outside](checking-copies.md)
 - [Checking the redesigned farm](checking-the-redesigned-farm.md)
 - [Checking the store, and its changed checks, from outside](checking-the-store-again.md)
+- [Checking every promise of the store and the farm](checking-the-promises-afresh.md), and the earlier reproductions
 - The last checks of [the store](checking-the-finished-store.md), [the farm](checking-the-farm-again.md) and [the tester](checking-declarations-and-the-gate.md)
 - [The final measurements](final-measurements.md)
 
