@@ -79,3 +79,10 @@ The first hunt also shows the list's other cost. One planted bug and the store's
 
 The first account added up each worker's tree of processes. It lost two thirds of the builds' CPU time, and some rows were negative, since a build that ends without being waited for takes its time with it.
 The table uses each machine's own counters, and the trees only to share out a machine's idle time among its workers.
+
+# The same job after the round's changes
+
+## The question, written before the cluster was started
+
+Since the first table, a standing search stays on its cores, declared bugs are replayed only when a failure has their symptom, a shrink is cheaper, and cores share features.
+Is the long tail of a hunt on 1,000 workers gone, and what do the workers wait for now? One machine cannot say, for the reasons above. We use the same machines and the same two jobs, once each.
