@@ -86,3 +86,47 @@ The table uses each machine's own counters, and the trees only to share out a ma
 
 Since the first table, a standing search stays on its cores, declared bugs are replayed only when a failure has their symptom, a shrink is cheaper, and cores share features.
 Is the long tail of a hunt on 1,000 workers gone, and what do the workers wait for now? One machine cannot say, for the reasons above. We use the same machines and the same two jobs, once each.
+
+## The table
+
+The programs were those of 08627eea, whose store had counts that were out of date. The machines, the commands and the scripts were as above, and the cluster cost 199 core-hours.
+The first table's figures are in brackets. The two versions did not run in turn, and each job ran once, so a difference of a tenth means little.
+
+| | One bug | A flood |
+|---|--:|--:|
+| **From the command to its exit** | **164 s** (191) | **173 s** (197) |
+| **The limit,** counted as before | **33 s** (38) | **83 s** (36) |
+| Seeds; short runs | 1,432; 438,989 (1,867; 421,802) | 3,068; 1,410,180 (2,138; 312,845) |
+| The hunt's own CPU time, in core-seconds; of that, shrinking | 31,408; 1,206 (36,215; 2,105) | 80,796; 1,594 (33,910; 2,044) |
+| *Seconds until half of the workers, 90% and the last* | | |
+| Had a lease | 3, 25, 25 (7, 23, 24) | 5, 11, 12 (7, 16, 17) |
+| Had the build | 30, 31, 32 (20, 26, 27) | 29, 30, 35 (19, 21, 22) |
+| Had ended their search | 60, 63, 72 (59, 64, 176) | 119, 120, 132 (54, 57, 106) |
+| Had ended all work | 60, 84, 182 (60, 118, 199) | 120, 121, 180 (57, 145, 199) |
+| **The long tail** | **102 s** (127) | **53 s** (140) |
+| *The workers' cores, until 90% had ended their search* | | |
+| Computing | 48% (51) | 67% (55) |
+| In the kernel, other than for interrupts | 6.2% | 5.0% |
+| Sending and receiving, in interrupts | 0.5% | 0.4% |
+| On disk | 0.0% | 0.0% |
+| Waiting with no lease | 18% (21) | 8.5% (19) |
+| Waiting for the build | 23% (15) | 15% (14) |
+| Waiting while lent to a shrinker | 1.5% | 1.3% |
+| Waiting within a lease of their own | 2.1% | 1.6% |
+| Taken by the host | 1.7% | 1.4% |
+| *In the long tail:* waiting with no lease | 95% | 95% |
+
+We did not take the latency of single requests again. The busier coordinator used 5.2 of its eight cores in its busiest five seconds, and the two logged 53 slow batches.
+
+## Why the last ones were last
+
+**The hunt with one bug still takes five times its limit, and the tail is still shrinking.**
+
+1. **One shrink ran alone from about 120 s to 160 s,** with seven borrowed cores, while 992 were idle. A shrink is nearly serial, and the exit status waits for it. Giving the verdict first would end the hunt at 72 s.
+2. **No lease of the search outlasts it by minutes any more.** The last ended 9 and 12 s after nine tenths had.
+3. **The build arrives ten seconds later than it did.** Each worker fetches 18 MB, where it fetched 16, and two coordinators still send all of it. That explains only part of the difference, and the network was not measured by itself.
+4. **The second hunt searched for about 90 s, and not 40.** It also rechecked the first one's findings, and its last recheck was seen at 65 s. The search's time probably begins only then, while the cores search all along. That was not traced, and it is why its limit is higher.
+
+The first hunt listed 21 new findings for one planted bug. Nine are of safety, and presumably that bug's. The other twelve are of service and liveness, like [those of the clean store](hunting-the-final-store.md), and were not replayed on it.
+
+What stands in the way of twice the limit is the wait for the last shrink, which is 56% of the first hunt, and the delivery of the build, which is 19%. Neither was changed.
