@@ -80,3 +80,5 @@ Both runs were stopped before the last symptom was judged. The other changes wer
 - **The undecided failure came behind an inherited one.** Its run had first broken `agreement`, by the base's bug in snapshots, and the base failed that plan as a `stale read`. Which symptom a corrupt state shows is luck, so such failures are rare, many in kind, and fragile. They are what stands between this design and 12 passes in 14.
 - **Filters are learnt one after another,** and each step of a shrink waits for its slowest run, which may be a hard history of 2.4 s. We guess that this, and candidates that were run ahead on 48 jobs, made the last trial so slow. The gate's shrinks now run less far ahead, which is not measured. Learning the symptoms side by side, with a few jobs each, is the thing to try.
 - **The floor is about twice the budget** for this base, by arithmetic: 469 failures, three runs each, and 50 ms a run. The search's run that confirms a failure and the comparison's first run are the same run, so one of the three could go.
+
+[The next entry](judging-the-28-cases.md) judges all the cases.
