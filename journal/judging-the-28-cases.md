@@ -60,7 +60,7 @@ They wait for their own comparisons. [The results](../docs/results.md#many-gates
 | The search is over | 87 | 95 | 141 |
 | The verdict | 111 | | 863 |
 
-- **Borrowed cores stand idle.** With 23 to 26 comparisons under way, all 256 cores were leased, but the median worker was 31 to 36% busy. One comparison held 10 to 18 cores and used about one. The standing hunt had no lease from the fourth minute to the twelfth. A comparison should give back what its shrinks cannot use.
+- **Borrowed cores stand idle.** With 21 to 23 comparisons under way, all 256 cores were leased, but the median worker was 31 to 36% busy. One comparison held 10 to 18 cores and used about one. The standing hunt had no lease from the fourth minute until at least the eleventh. A comparison should give back what its shrinks cannot use.
 - **The same bugs are learnt 40 times.** Gates that begin together share nothing, and main's standing hunt gives them symptoms but no filters. If it learnt the filters, every gate would be a later one, at 2 to 4 times its budget and not 14.
 - **The coordinator was no limit.** It used about two cores, and logged no error.
 - **A later gate still learns.** A search of 600 core-seconds has 1,600 failures, and meets symptoms and families of fault that one of 120 did not.
@@ -69,5 +69,5 @@ They wait for their own comparisons. [The results](../docs/results.md#many-gates
 
 - We hoped that the receipt behind an old violation would end the fragile `undecided`. One of 20 harmless gates still had one, for an `impossible reply`, 0 to 0 in 2,048. We did not record how often that receipt was given.
 - We did not expect exit status 2. A short gate runs about five reference seeds, so the allowance of one in 50 is none, and one hard history fails it. In both cases the report lists such a seed; we did not check whether the base has the same trouble with it.
-- Knowing more of the base makes blame rarer. `logs diverge` was `introduced` locally, and `undecided` on the farm with the same counts, since a failure under faults is not blamed if the base is known to break its property. The gate fails either way.
+- Knowing more of the base makes blame rarer. `logs diverge` was `introduced` locally, and `undecided` on the farm with like counts, since a failure under faults is not blamed if the base is known to break its property. The gate fails either way.
 - `rush` calls a name new if main's first 30 s did not list it, and counted 19 such names in 36 gates. It does not tell a new symptom from a second name, so that count says little.
