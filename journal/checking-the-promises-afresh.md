@@ -17,12 +17,12 @@ The earlier recording check of the store knew disks but not machines. It never r
 
 ## The records
 
-The checks were made at the start, on 6b452883, and again after most of the fixes, on 0982c247. The store's record was made a third time on 8dfba2db, which has the last change to its server. Changes to the farm after 0982c247 were not checked.
+The checks were made at the start, on 6b452883, and again after most of the fixes, on 0982c247. The store's record was made a third time on 8dfba2db, which has the last change to its server. The farm's own code has not changed since 0982c247, but two later fixes of the driver were not checked.
 All ran on eight shared cores, while the machine had two to four times as much work as it has cores.
 
 | Check | 6b452883 | 0982c247 | 8dfba2db |
 |---|---|---|---|
-| The store's record | 18 runs, 4,378,600 operations | 8 runs, 1,120,007 | 4 runs, 813,195 |
+| The store's record | 18 runs, 4,378,600 operations | 8 runs, 1,120,007 | 5 runs, 980,144 |
 | Upgrades, of the four formats | 8 | 4 | |
 | Backups of the four formats, restored | 4 | 4 | |
 | Stories of moves, of reading once, and of late IDs | 1 each | 1 each | Moves |
@@ -35,7 +35,7 @@ All ran on eight shared cores, while the machine had two to four times as much w
 **Nothing was lost, doubled or answered wrongly in any of them.** The earlier break of the farm's record, on which example a finding keeps, did not come again.
 
 - The first 18 runs had 326 kills, 34 machines that were replaced or came back, 55 moves, 4 recoveries, 3 upgrades and 82,650 late repeats. Other machines stood in after 27 restarts of all five. The cluster waited in 25 of those, and served every write in the other two.
-- Six of the 76 gates ended with exit status 2 while the database was being taken back. The three errors that were read said that the farm no longer knew the campaign. The other 70 had the right verdict.
+- Six of the 76 gates ended with exit status 2 while the database was being taken back. Each said that the farm no longer knew its campaign. The other 70 had the right verdict.
 - A cold `INCR` read 7.7 KiB at its client's node, and nothing elsewhere. In the second run two other nodes read 1.3 KiB each, which was not traced.
 - A single failure stopped writes for a median of 0.15 s and at most 0.46 s in the first record, and for 0.22 s and 0.99 s in the second, when the machine was busier. [Five machines](five-machines.md) are the better measure.
 
@@ -81,7 +81,7 @@ The audits' own `check` programs, and the later scripts of `verdict`, `gate`, `l
 |---|---|---|
 | `chainkv/sim/tests/schedules/short_of_cpu.rs` | An expected failure became a test that passes, with 15 seeds in place of 5. A test of stuttering was added later. | Stricter. |
 | `chainkv/sim/src/checks/durable_log.rs` | Three commands that no client can send are not matched with clients' commands. | As strict. The values that a gateway adds come last in a request, so no command's place moves, and the request's fingerprint still covers them. |
-| `reprise/farm/tests/database/leases.rs` | The expected failure of a lone broken worker became two tests that pass. | **Not wholly as strict.** The new tests first let the canary run. The old case, a farm with no canary yet, still ends a good build's campaign with an error, and no test pins it. It is now a known issue. |
+| `reprise/farm/tests/database/leases.rs` | The expected failure of a lone broken worker became two tests that pass. | **Not wholly as strict.** The new tests first let the canary run. The old case, a farm with no canary yet, still ends a good build's campaign with an error, and no test pinned it. It is now a known issue, with a test. |
 | `chainkv/sim/known-bugs/merge-on-slow-disks-stops-service.json` | Syncs take 160 ms in place of 109. | No check or limit changed. The plan is the evidence for a declared bug, and was made harsher so that it still fails. The declaration still excuses that outage on disks of any slowness, so it may now be wider than the bug. The old plan was not run again. |
 
 The store's later changes to tests were read too.
