@@ -243,6 +243,7 @@ failed. Its figures are those of the day; [the results](../docs/results.md) have
 - [Tiers of tests](tiers-of-tests.md)
 - [One acceptance suite, and all of it in CI](one-acceptance-suite.md)
 - [Tests that race](tests-that-race.md), and a lock that outlived its process
+- [Unsteady tests, and stale proofs](unsteady-tests-and-stale-proofs.md): repeats, three salts, and the zoo after quicker failover
 - [Ordinary names in the driver and the farm](names-in-the-driver-and-farm.md)
 - [Renaming the simulator and the store without changing a run](ordinary-terms-in-the-simulator.md), and fault kinds as an enum
 - [Three changes by a new contributor](first-contributions.md), and what was in the way
