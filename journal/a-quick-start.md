@@ -17,3 +17,8 @@ The driver's own CPU time, apart from its children's, in one trial each on that 
 | `hunt --budget 60` | 0.62 s | 0.98 s |
 
 So the driver takes 1.6% of a hunt, and not 1%. A farm's coordinator should still come from `cargo build --release`, which now leaves out the driver's line tables.
+
+## The whole first command
+
+In a fresh clone, with the crates already downloaded, `cargo reprise build` took 16.9 core-minutes. That is one trial, on a machine with three busy threads for each core, which makes every instruction dearer.
+So the goal of 12 is not shown to be met. It has not been measured on a quiet machine.

@@ -22,3 +22,12 @@ Times are CPU seconds on a machine with a load of over 100.
 | `cargo test --locked` fails in a package that was committed before its first build. | None: the first build adds five entries to the lock file, and keeps every other version. |
 
 Not tried: `hunt --system` after `cargo install --git`, a real remote, and another C library.
+
+## From the packaged crates, and from git
+
+The packaged crates and their dependencies stood in for a registry, as a directory source with its own `CARGO_HOME`. The clone that they were made in was deleted. Each install used `--debug`, to save time, and was tried once.
+
+| Way | Result |
+|---|---|
+| `cargo install reprise-cli` | In an empty repository, `init --system` described the manual's server, with pyenv's shim as its Python. `hunt` compiled the simulator from the unpacked `reprise-programs`, and found the server's bug in 3 of 4 seeds, for 700 core-seconds in all. |
+| `cargo install --git`, from a bare clone | `init --system` worked. `hunt` was still compiling the simulator when the trial had to be stopped, so a run after such an install is still not shown. |

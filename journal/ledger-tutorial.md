@@ -50,3 +50,9 @@ It passed, once, in 1,760 core-seconds. That was on eight cores that other work 
 Half of that is the compiler. The gate compiles every dependency again for the base, and then compares for about 470 core-seconds, although the bug shows in every seed.
 The steps come one after another, and took over 13 minutes. So the page stays out of the ordinary CI, where it would have six. That misses the goal of a tutorial that CI runs.
 Starting the base's copy from the working tree's `target` would save about 300 core-seconds. It was not tried, since cargo judges freshness by times, and a stale output would give the base the change's code.
+
+## `verify` with no limits
+
+The goal for a whole fix is 500 core-seconds, and it is missed. For `append-not-durable`, `verify` was stopped after 1,366, in the first of its six steps, with no verdict.
+Only 14 of 683 variations had caught the old build, and none of 641 the new one. A run costs about one core-second, so a bug that needs a kill just after one acknowledgement needs thousands.
+That is one trial, of a bug whose plan fails under one luck in 16. The tutorial's bug took 250 core-seconds, with the page's limits, and was not measured without them.
