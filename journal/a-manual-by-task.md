@@ -54,3 +54,17 @@ The pages with a command and its output were easy. Nearly every passage that fai
 **Running the new advice showed that some of it was wrong.** For replicas that lag, the obvious answer was `registers = ["convergence"]` with the workload from `init`. A server that never synced passed 445 runs under that, since the workload overwrites its four keys before the calm is over. With a new key for each write, four of the first six runs failed. The workload from `init` now writes some keys only once.
 
 The README's five commands for your own system were then run in order, on that server as an executable script with the workload from `init`. Each worked. Only `verify` had an option added, `--seeds 16`, to save time.
+
+## A second reader
+
+Another model then had ten other questions, and the rewritten manual. It answered five easily and five with difficulty, by its own labels. The questions differ, so that does not measure the rewrite. Its one question on a rewritten subject, `unsupported`, was easy.
+
+| With difficulty | Where it stumbled | What changed |
+|---|---|---|
+| A compose file with a database | How to aim the ready-made clients at one service, and several rows that each held three rules | The page says how, and the rows are split. |
+| `nondeterminism` | No task page, and no first step | A page of its own |
+| What a passing gate means and costs | The page's costs were ahead of the results that it linked to. | The results have since landed. |
+| A restore on new machines | Only a restore in place was described. | A section for it |
+| How chainkv can lose a write | The cases that are by design were on four pages. | The known issues list them first. |
+
+Its smaller complaints were rewritten too, apart from two: `unsupported` is printed twice in a finding's title, and no page says whether a story can name a compose service. These changes were checked against the code by reading only. Their commands were not run, and no third reader has seen them.
