@@ -3,11 +3,11 @@
 ## The problem
 A held-out bug cost 51 core-seconds, where it had cost 38 with the last release. Had the search become worse, and which of its changes were to blame?
 
-## The search on one core had not changed
+## No change to the search on one core was found
 Those trials use one core and `--build`. Such a hunt has no other core to tell of features, and no precedents. Abstract states, sequels and twists are gone.
 A reading of every difference from the last release found none left that changes which plans such a hunt of handlers makes. So there was nothing to switch off, and the planned ablation was not run.
 
-Three things explain the figures.
+Three things may explain the figures.
 
 - **Noise.** A trial's cost is roughly exponential, so the geometric mean of 42 trials has a standard error of 20%, and the ratio of two such means one of 28%. The ratio was 1.34.
 - **Sequels and twists** were still in that build.
@@ -73,3 +73,32 @@ After the first two changes, no function has over 10% of any of the three system
 ## What failed
 **Keeping the old names for a package whose counts have them.** A user who upgrades would then keep the counts of crates whose dependencies have not changed. With the release's counts that gained
 1.03 times on the store (36.6 against 35.4 core-seconds, twice each) and 1.06 on Raft (14.3 against 13.5). That does not pay for a second way of naming, and the build already says to train again.
+
+## The held-out bugs afterwards
+The method is that of [the earlier trials](sharing-features.md#what-each-change-gains). The search was not changed after these. A dash is a miss within 400 core-seconds, and a cost of under half a second is shown as 0.
+
+| System | 9fe8da5a | Now |
+|---|---|---|
+| chainkv | 132, 166, 195 | 129, -, - |
+| | 1, 16, 43 | 6, 34, 206 |
+| | 1, 3, 24 | 2, 27, 49 |
+| | -, -, - | -, -, - |
+| | -, -, - | 125, 313, - |
+| | -, -, - | -, -, - |
+| | 1, 4, 10 | 3, 6, 25 |
+| | 2, 87, 137 | 40, 79, 122 |
+| | 39, 82, 127 | 8, 41, 107 |
+| OmniPaxos | 9, 30, 84 | 5, 9, 27 |
+| | 15, 46, 155 | 8, 17, 46 |
+| Raft | 0, 10, 11 | 5, 18, 108 |
+| | 2, 59, 80 | 1, 1, 103 |
+| | 1, 1, 13 | 2, 3, 8 |
+| Geometric mean | 35 | 42 |
+
+**That is no gain, though runs are cheaper.** The second, third and eighth bugs of the store were dearer in both measurements, so the reading above, which found no change in the search, may have missed one.
+The old tester was never run in the throwaway build, and that is the next thing to do: 20 trials of each on the tuning bugs would tell a ratio of 1.2 from noise.
+
+Two differences outside the search may count. A new hunt reports the replay of a declared bug when a failure has its symptom, where the old one hid all such replays. And new trials passed over 10 failures of the clean store, against 4, and each of those starts the hunt again.
+Neither was measured.
+
+The throwaway build found 12 of its 17 hard bugs, in trials of at most 250 core-seconds. The goal for a core-hour of each was not measured.
