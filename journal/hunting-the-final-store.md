@@ -49,6 +49,13 @@ Hunts that varied those three plans for about 200 core-seconds broke `durability
 | No node gives a status ([plan](bugs/undiagnosed/no-status-after-a-recovery-gives-up.json)) | 1 | Not traced. Every copy was lost, and the operator's `recover` had given up. |
 | 23 findings of slow service or a needless chain | 60 | Not read |
 
+## A false alarm that remains
+
+A hunt of 50,000 short runs after those changes broke `durability` once more. An operator recovered with a replaced machine while three other nodes served, so two lineages served. Each logged a different client's `INCR c0` as entry 17, and `recover --keep` then kept the older lineage.
+The write that the check missed is in the kept log, at 17. `Durability::find` takes the first node that has the same command at the hinted index, whatever its lineage, so by reading it took the other client's request. It should look only at nodes of the write's own lineage. That is not fixed.
+
+    {"luck":"13081012380762530481","calm_at":"18.57561s","calm_for":"40s","settings":{"checkpoint_bytes":47109,"log_retain_bytes":64,"segment_bytes":1304,"sync_latency_us":210,"table_bytes":3538},"variant":"operators","fixed_settings":["checkpoint_bytes","log_retain_bytes","segment_bytes","table_bytes"],"workload":{"clients":11,"skip_clients":[0,1,2,5,6,9,10],"mix":{"audit":40,"get":224,"increment":160,"mget":48,"mset":40,"set":320,"transfer":160},"skip_operations":["mset","set","transfer","audit","get","mget"],"keys":9,"key_skew":2,"value_bytes_min":0,"value_bytes_max":19,"rate":12,"bursts":[{"at":"18.489001s","lasts":"25ms","rate":480}],"only_during":[{"from":"18.489001s","until":"18.499001s"}]},"faults":[{"at":"4.014725s","lasts":"14.560885s","target":{"role":"middle"},"do":{"spare":{"hangs_for":"6.073s","stale_peers":{"nodes":[3,4]},"stale_clients":true,"stale_on_waking":true}},"salt":5028},{"at":"7.999725s","lasts":"5s","target":{"role":"tail"},"do":{"operator":"recover"},"salt":5998},{"at":"10.087725s","lasts":"8.487885s","target":{"any_of":[{"nodes":[3,4]},"replaced"]},"do":{"partition":{}}},{"at":"14.92s","lasts":"3.65561s","target":{"role":"tail"},"do":{"partition":{"from":{"nodes":[1]},"one_way":true}},"salt":5828}]}
+
 ## What shorter hunts found
 
 Each of these is slow service, just beyond its limit.
@@ -62,6 +69,8 @@ Each of these is slow service, just beyond its limit.
 
 [Doubling a narrow node's score](hunting-the-final-store.narrow.patch) while writes wait cut the first from 10 failures to 1, and the second to none. It was taken out again, since `thin-network-seems-stalled` then dropped a sound node.
 When a whole network becomes wide again, one link's last probe may still say that it is narrow, and the next comes two seconds later. So the verdict must not be quicker than that retry. Doubling only while the node's own backlog lasts has not been tried.
+
+Of three default hunts on 32 cores, one passed. One failed on slow disks with log files of 20 KB, as above, and one on a narrow head beside a power loss.
 
 ## A story that ended by luck
 
