@@ -67,4 +67,4 @@ Another model then had ten other questions, and the rewritten manual. It answere
 | A restore on new machines | Only a restore in place was described. | A section for it |
 | How chainkv can lose a write | The cases that are by design were on four pages. | The known issues list them first. |
 
-Its smaller complaints were rewritten too, apart from two: `unsupported` is printed twice in a finding's title, and no page says whether a story can name a compose service. These changes were checked against the code by reading only. Their commands were not run, and no third reader has seen them.
+Its smaller complaints were rewritten too, apart from two: `unsupported` is printed twice in a finding's title, and no page says whether a story can name a compose service. The restore on new addresses was then run, on five loopback nodes. The other changes were checked by reading only, and no third reader has seen them.
