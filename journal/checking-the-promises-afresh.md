@@ -41,7 +41,7 @@ All ran on eight shared cores, while the machine had two to four times as much w
 
 ## The reproductions
 
-These are the scripts of the earlier audits, which are not in this repository. Each ran on 6b452883 or 0982c247.
+These are the scripts of the earlier audits, which are not in this repository. Each ran on 6b452883 or 0982c247. The last few used the driver of 0982c247 with the simulator of 79c6878e.
 
 | Scripts | Count | Held | The others |
 |---|--:|--:|---|
@@ -54,7 +54,7 @@ These are the scripts of the earlier audits, which are not in this repository. E
 | The audit's `security` | 19 | 18 | security-5 |
 | The audit's `executables` | 27 | 27 | |
 | The audit's `simulator` | 15 | 10 | SIM-6, 8 and 12. SIM-13 and 14 were not run. |
-| The audit's `tester` | 45 | 31 | tester-9, 31, 39 and 40. tester-14, 15 and 19 to 26 were not run. |
+| The audit's `tester` | 45 | 42 | tester-31, 39 and 40. tester-9 is counted as held. |
 
 | Script | What happened | Judgement |
 |---|---|---|
@@ -65,7 +65,7 @@ These are the scripts of the earlier audits, which are not in this repository. E
 | SIM-8 | Its patch has not applied since before the last release. | The script is unfit. `a_history_too_hard_to_check_without_hints_is_neither_passed_nor_blamed` replaces it. |
 | SIM-6 | A replay under the emulator timed out, as it did before the last release. | Undecided. `a_handler_near_the_limit_gets_its_verdict_by_work_on_any_machine` tests the rule. |
 | SIM-12, tester-31 | A compilation took over 280 s. | The machine was too busy. They were not run again. |
-| tester-9 | A hunt that begins by compiling took over 240 s. | Probably the same. It was not run again, so a stale lock after its kill is not ruled out. |
+| tester-9 | A hunt that begins by compiling took over 240 s. | The machine was too busy. It was run once more, when the machine was quiet, and held in 92 s. |
 
 The audits' own `check` programs, and the later scripts of `verdict`, `gate`, `linux` and `history`, were not part of this check.
 
