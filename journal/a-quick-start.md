@@ -22,3 +22,6 @@ So the driver takes 1.6% of a hunt, and not 1%. A farm's coordinator should stil
 
 In a fresh clone, with the crates already downloaded, `cargo reprise build` took 16.9 core-minutes. That is one trial, on a machine with three busy threads for each core, which makes every instruction dearer.
 So the goal of 12 is not shown to be met. It has not been measured on a quiet machine.
+
+A second fresh clone, of f2d39f97, took 16.4 core-minutes and 145 s, while other work rose from a load of 16 to about 70. Its `cargo reprise hunt` then exited with 1, after 8,191 short runs:
+writes stopped for 10.7 s after two faults, one a throttled disk, where the limit is 8 s. [That plan](bugs/undiagnosed/throttled-disk-beside-a-second-fault.json) was not traced.
