@@ -53,7 +53,7 @@ These are the scripts of the earlier audits, which are not in this repository. E
 | The audit's `farm` | 32 | 31 | FARM-10 |
 | The audit's `security` | 19 | 18 | security-5 |
 | The audit's `executables` | 27 | 27 | |
-| The audit's `simulator` | 15 | 10 | SIM-6, 8 and 12. SIM-13 and 14 were not run. |
+| The audit's `simulator` | 15 | 11 | SIM-6 and 8. SIM-12 is counted as held. SIM-13 and SIM-14 had not ended when time ran out. |
 | The audit's `tester` | 45 | 42 | tester-31, 39 and 40. tester-9 is counted as held. |
 
 | Script | What happened | Judgement |
@@ -64,7 +64,7 @@ These are the scripts of the earlier audits, which are not in this repository. E
 | tester-40 | Of 159 plans in the corpus, at most 31 had run twice. | The promise was withdrawn for speed, and the manual now promises a sample. `a_sample_of_the_plans_that_are_saved_has_run_twice` replaces it, and is **weaker**. A leak that only a passing short run meets can go unseen. |
 | SIM-8 | Its patch has not applied since before the last release. | The script is unfit. `a_history_too_hard_to_check_without_hints_is_neither_passed_nor_blamed` replaces it. |
 | SIM-6 | A replay under the emulator timed out, as it did before the last release. | Undecided. `a_handler_near_the_limit_gets_its_verdict_by_work_on_any_machine` tests the rule. |
-| SIM-12, tester-31 | A compilation took over 280 s. | The machine was too busy. They were not run again. |
+| SIM-12, tester-31 | A compilation took over 280 s. | The machine was too busy. SIM-12 was run once more, when it was quiet, and held. tester-31 was not run again. |
 | tester-9 | A hunt that begins by compiling took over 240 s. | The machine was too busy. It was run once more, when the machine was quiet, and held in 92 s. |
 
 The audits' own `check` programs, and the later scripts of `verdict`, `gate`, `linux` and `history`, were not part of this check.
