@@ -50,7 +50,7 @@ The command's tests and the store's schedules were not run under salts. Nor were
 
 `cargo check` took about 3 s for each of the store's 180 patches, leaks and harmless edits included. One, `forced-recovery-keeps-own-log`, still applied but named a variable that was gone. `zoo --apply-only` cannot see that.
 
-`zoo --check` reached 46 of the 152 bugs: first the 18 whose patches had just been ported, and two that were in doubt, and then the others by name. It ran on the final store, with the simulator from just before the search's last changes. **Ten were stale.** Five of those are mended:
+`zoo --check` reached 68 of the 152 bugs: first the 18 whose patches had just been ported, and two that were in doubt, and then the others by name. It ran on the final store, with the simulator from just before the search's last changes. **Eleven were stale.** Five of those are mended:
 
 | Bug | What hid it | Change | Fails under |
 |---|---|---|--:|
@@ -60,11 +60,11 @@ The command's tests and the store's schedules were not run under salts. Nor were
 | `proposer-waits-on-a-wiped-source` | The proposal now begins sooner, and gave up before the plan's losses ended. | They last 400 ms, and not 1,300. | 16 of 16 |
 | `forced-recovery-keeps-own-log` | A later assertion stops the log from being cut. | The patch removes that too. | 16 of 16 |
 
-The other five pass with their patches under each of 512 lucks: `boot-commits-whole-log`, `boot-keeps-longer-stale-log`, `copier-commits-past-match`, `count-has-no-time-limit` and `starved-node-leaves-late`.
-In the last, pings remove the node at once, but taking that rule out was not enough. We did not diagnose the rest. Reading `replay --logs` of the patched build showed each other cause in a minute or two, so begin there.
+The other six pass with their patches under each of 512 lucks: `boot-commits-whole-log`, `boot-keeps-longer-stale-log`, `copier-commits-past-match`, `count-has-no-time-limit`, `last-copy-is-cut-off` and `starved-node-leaves-late`.
+In `starved-node-leaves-late`, pings remove the node at once, but taking that rule out was not enough. We did not diagnose the rest. Reading `replay --logs` of the patched build showed each other cause in a minute or two, so begin there.
 
-Three proofs hang by a thread: `damaged-copy-fills-disk` (1 of 384 lucks), `boot-takes-installed-copy-for-partial` (1 of 336) and `half-deaf-node-spoils-every-chain` (1 of 96).
-Each of the six that CI proves fails under at least 3 of 16. Of the 26 that were taken by name, four were stale, so expect about 16 more among the 106 that were not run.
+Among the proofs that hang by a thread are `head-logs-requests-too-late` (1 of 176), `damaged-copy-fills-disk` (1 of 384 lucks), `boot-takes-installed-copy-for-partial` (1 of 336) and `half-deaf-node-spoils-every-chain` (1 of 96).
+Each of the six that CI proves fails under at least 3 of 16. Of the 48 that were taken by name, five were stale, so expect about 9 more among the 84 that were not run.
 
 ## What failed
 
